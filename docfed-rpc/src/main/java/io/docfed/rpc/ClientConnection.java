@@ -162,6 +162,7 @@ final class ClientConnection extends FramedConnection {
         .writeShort(call.method)
         .writeInt(Math.clamp(timeoutMillis, 0, Frames.NO_TIMEOUT))
         .writeLong(call.queryId)
+        .writeInt((int) transport.getBinding().getVersion())
         .writeBytes(payload);
   }
 

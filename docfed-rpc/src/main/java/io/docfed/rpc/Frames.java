@@ -25,7 +25,10 @@ final class Frames {
   /** Body: the client's proof, and a byte of options if it has any. */
   static final byte PROOF = 3;
 
-  /** Body: the method, the timeout in milliseconds, the query id and the payload. */
+  /**
+   * Body: the method, the timeout in milliseconds, the query id, the version of the caller's
+   * definition, and the payload.
+   */
   static final byte REQUEST = 4;
 
   static final byte RESPONSE = 5;
@@ -51,9 +54,9 @@ final class Frames {
   /** A smaller body costs three times as much CPU for each byte, and shrinks less. */
   static final int MIN_COMPRESSED_BYTES = 8192;
 
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
   static final int HEADER_BYTES = 9;
-  static final int REQUEST_PREFIX_BYTES = 14;
+  static final int REQUEST_PREFIX_BYTES = 18;
   static final int NONCE_BYTES = 16;
   static final int PROOF_BYTES = 32;
   static final int NO_TIMEOUT = Integer.MAX_VALUE;

@@ -3,6 +3,8 @@ package io.docfed.rpc;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -25,6 +27,7 @@ public final class Routes {
   }
 
   private final Map<Integer, Handler> handlers = new HashMap<>();
+  private Handler fallback = Routes::refuseUnknownMethod;
 
   /** Adds a handler that runs on the event loop, never blocks, and ends the call now or later. */
   @CanIgnoreReturnValue
@@ -52,7 +55,21 @@ public final class Routes {
         });
   }
 
-  Map<Integer, Handler> copyHandlers() {
-    return Map.copyOf(handlers);
+  /** Sets the inline handler of all methods that have no other. */
+  @CanIgnoreReturnValue
+  public Routes setFallback(Handler handler) {
+    fallback = handler;
+    return this;
+  }
+
+  /** Runs the handler of the call's method. No handler may be added concurrently. */
+  public void dispatch(ServerCall call) {
+    call.runHandler(handlers.getOrDefault(call.getMethod(), fallback));
+  }
+
+  private static void refuseUnknownMethod(ServerCall call) {
+    throw new DocfedException(
+        ErrorCode.INVALID_REQUEST,
+        "node " + call.getNodeName() + " has no method " + call.getMethod());
   }
 }

@@ -13,6 +13,20 @@ public final class RpcServer implements AutoCloseable {
     this.connections = connections;
   }
 
+  /**
+   * Cancels each running call without answering it, and dispatches its request again. A stream that
+   * has begun fails instead. Returns once no earlier handler can answer any more.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The returned future is complete.
+  public void restartCalls() {
+    for (Channel channel : connections) {
+      ServerConnection connection = channel.pipeline().get(ServerConnection.class);
+      if (connection != null) {
+        channel.eventLoop().submit(connection::restartCalls).awaitUninterruptibly();
+      }
+    }
+  }
+
   /** Stops listening and closes all connections, which cancels their calls. */
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The returned futures are complete.

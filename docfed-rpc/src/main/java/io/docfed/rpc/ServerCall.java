@@ -3,6 +3,7 @@ package io.docfed.rpc;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,23 +11,52 @@ import org.slf4j.LoggerFactory;
 public final class ServerCall {
   private static final Logger LOG = LoggerFactory.getLogger(ServerCall.class);
 
+  record Request(int method, long queryId, long definitionVersion, byte[] payload) {}
+
   final int id;
+
+  /** Whether the caller has received a stream item. Used only on the event loop. */
+  boolean hasSentItem;
+
   private final ServerConnection connection;
-  private final byte[] payload;
+  private final Request request;
   private final Deadline deadline;
-  private final long queryId;
+
   private long creditBytes = Frames.STREAM_WINDOW_BYTES;
 
-  ServerCall(ServerConnection connection, int id, byte[] payload, Deadline deadline, long queryId) {
+  ServerCall(ServerConnection connection, int id, Request request, Deadline deadline) {
     this.connection = connection;
     this.id = id;
-    this.payload = payload;
+    this.request = request;
     this.deadline = deadline;
-    this.queryId = queryId;
+  }
+
+  /** Returns an unstarted call with the same request and expiry. */
+  ServerCall copy() {
+    return new ServerCall(
+        connection, id, request, Deadline.after(Duration.ofNanos(deadline.getRemainingNanos())));
+  }
+
+  String getNodeName() {
+    return connection.getNodeName();
+  }
+
+  public int getMethod() {
+    return request.method();
+  }
+
+  /** Returns the version of the caller's {@link DefinitionBinding}. */
+  public long getDefinitionVersion() {
+    return request.definitionVersion();
+  }
+
+  /** Runs {@code handler} on the call's event loop, as {@link #runHandler} does. */
+  public void runOnEventLoop(Routes.Handler handler) {
+    connection.submit(() -> runHandler(handler));
   }
 
   public byte[] getPayload() {
-    return payload;
+    return request.payload();
   }
 
   /** Returns the caller's deadline, which is cancelled when it cancels or disconnects. */
@@ -36,7 +66,7 @@ public final class ServerCall {
 
   /** Returns the caller's {@link QueryId}, or 0. */
   public long getQueryId() {
-    return queryId;
+    return request.queryId();
   }
 
   /** Ends the call with a response. {@code response} must not change afterwards. */
@@ -51,7 +81,7 @@ public final class ServerCall {
     if (failure instanceof DocfedException expected) {
       error = expected;
     } else {
-      LOG.error("A call of query {} failed", QueryId.format(queryId), failure);
+      LOG.error("A call of query {} failed", QueryId.format(getQueryId()), failure);
       error = new DocfedException(ErrorCode.INTERNAL, failure.toString());
     }
     connection.sendFrame(this, Frames.ERROR, Frames.encodeError(error));

@@ -25,22 +25,22 @@ final class ServerConnection extends FramedConnection {
 
   private final String nodeName;
   private final Credentials credentials;
-  private final Map<Integer, Routes.Handler> handlers;
+  private final Routes routes;
   private final Map<Integer, ServerCall> calls = new HashMap<>();
   private byte[] expectedProof = Frames.EMPTY;
   private volatile boolean compresses;
   private boolean isDrainPaused;
   private long pongNanos = System.nanoTime();
 
-  ServerConnection(
-      Channel channel,
-      String nodeName,
-      Credentials credentials,
-      Map<Integer, Routes.Handler> handlers) {
+  ServerConnection(Channel channel, String nodeName, Credentials credentials, Routes routes) {
     super(channel, new Outbox(channel.eventLoop(), null));
     this.nodeName = nodeName;
     this.credentials = credentials;
-    this.handlers = handlers;
+    this.routes = routes;
+  }
+
+  String getNodeName() {
+    return nodeName;
   }
 
   @Override
@@ -118,25 +118,43 @@ final class ServerConnection extends FramedConnection {
     int method = body.readShort();
     int timeoutMillis = body.readInt();
     long queryId = body.readLong();
+    int definitionVersion = body.readInt();
     Deadline deadline =
         timeoutMillis == Frames.NO_TIMEOUT
             ? Deadline.createUnlimited()
             : Deadline.afterMillis(timeoutMillis);
     byte[] payload = Frames.readBytes(body, body.readableBytes());
-    ServerCall call = new ServerCall(this, callId, payload, deadline, queryId);
+    ServerCall call =
+        new ServerCall(
+            this,
+            callId,
+            new ServerCall.Request(method, queryId, definitionVersion, payload),
+            deadline);
     if (calls.containsKey(callId)) {
       throw new CorruptedFrameException("call id " + callId + " is in use");
     }
     calls.put(callId, call);
-    Routes.Handler handler = handlers.get(method);
-    if (handler == null) {
-      call.fail(
-          new DocfedException(
-              ErrorCode.INVALID_REQUEST, "node " + nodeName + " has no method " + method));
-    } else if (calls.size() > MAX_CALL_COUNT) {
+    if (calls.size() > MAX_CALL_COUNT) {
       call.fail(new DocfedException(ErrorCode.OVERLOADED, "node " + nodeName + " is overloaded"));
     } else {
-      call.runHandler(handler);
+      routes.dispatch(call);
+    }
+  }
+
+  /** See {@link RpcServer#restartCalls}. Runs on the event loop. */
+  void restartCalls() {
+    for (ServerCall call : List.copyOf(calls.values())) {
+      ServerCall replacement = call.copy();
+      calls.put(call.id, replacement);
+      call.cancel();
+      if (call.hasSentItem) {
+        replacement.fail(
+            new DocfedException(
+                ErrorCode.SOURCE_UNREACHABLE,
+                "node " + nodeName + " has switched to another cluster definition"));
+      } else {
+        routes.dispatch(replacement);
+      }
     }
   }
 
@@ -150,7 +168,8 @@ final class ServerConnection extends FramedConnection {
     byte[] body = compressed == null ? payload : compressed;
     submit(
         () -> {
-          if (type == Frames.ITEM || calls.remove(call.id, call)) {
+          if (type == Frames.ITEM ? call.equals(calls.get(call.id)) : calls.remove(call.id, call)) {
+            call.hasSentItem |= type == Frames.ITEM;
             writeFrame(frameType, call.id, body);
             if (channel.isActive() && !channel.isWritable()) {
               pauseDrainUntilNextPoll();

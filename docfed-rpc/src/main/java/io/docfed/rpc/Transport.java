@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The event loops and credentials that all connections of one node share. */
 public final class Transport implements AutoCloseable {
@@ -50,9 +51,12 @@ public final class Transport implements AutoCloseable {
   private final Credentials credentials;
   private final EventLoopGroup eventLoops;
   private final List<Outbox> pacedOutboxes;
-  private final AtomicInteger pacedPeerCount = new AtomicInteger();
+  private final AtomicInteger pacedPeerCount;
+  private final AtomicInteger ownPacedPeerCount = new AtomicInteger();
+  private final @Nullable Transport parent;
+  private final DefinitionBinding binding;
   private final Set<Peer> peers = ConcurrentHashMap.newKeySet();
-  private final Map<Topology.Node, AtomicLong> lastReadNanosByNode = new ConcurrentHashMap<>();
+  private final Map<Topology.Node, AtomicLong> lastReadNanosByNode;
 
   /** Creates {@code threadCount} event loops, whose daemon threads start on first use. */
   public Transport(Credentials credentials, int threadCount) {
@@ -62,6 +66,10 @@ public final class Transport implements AutoCloseable {
         COMPRESSION_PROPERTY,
         compression);
     this.credentials = credentials;
+    parent = null;
+    binding = DefinitionBinding.of(DefinitionBinding.UNBOUND_VERSION);
+    pacedPeerCount = new AtomicInteger();
+    lastReadNanosByNode = new ConcurrentHashMap<>();
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
@@ -72,9 +80,31 @@ public final class Transport implements AutoCloseable {
         Stream.generate(() -> new Outbox(eventLoops.next(), pacedLoad)).limit(threadCount).toList();
   }
 
+  private Transport(Transport parent, DefinitionBinding binding) {
+    this.parent = parent;
+    this.binding = binding;
+    credentials = parent.credentials;
+    eventLoops = parent.eventLoops;
+    pacedOutboxes = parent.pacedOutboxes;
+    pacedPeerCount = parent.pacedPeerCount;
+    lastReadNanosByNode = parent.lastReadNanosByNode;
+  }
+
+  /**
+   * Returns a transport on the same event loops, whose calls carry the binding's version. Closing
+   * it closes only its own clients.
+   */
+  public Transport bindTo(DefinitionBinding newBinding) {
+    return new Transport(this, newBinding);
+  }
+
+  public DefinitionBinding getBinding() {
+    return binding;
+  }
+
   /** Serves {@code routes} as {@code node}, on that node's host and port. */
   public RpcServer listen(Topology.Node node, Routes routes) throws IOException {
-    Map<Integer, Routes.Handler> handlers = routes.copyHandlers();
+
     ChannelGroup connections = new DefaultChannelGroup(eventLoops.next(), true);
     ChannelInitializer<Channel> initializer =
         new ChannelInitializer<>() {
@@ -88,7 +118,7 @@ public final class Transport implements AutoCloseable {
             }
             channel
                 .pipeline()
-                .addLast(new ServerConnection(channel, node.name(), credentials, handlers));
+                .addLast(new ServerConnection(channel, node.name(), credentials, routes));
           }
         };
     ChannelFuture bound =
@@ -114,7 +144,7 @@ public final class Transport implements AutoCloseable {
 
   /** Returns a new client for {@code node}, which lives at most as long as this transport. */
   public Peer connect(Topology.Node node) {
-    return addPeer(node, new Outbox(eventLoops.next(), null));
+    return createPeer(node, new Outbox(eventLoops.next(), null));
   }
 
   /**
@@ -122,14 +152,22 @@ public final class Transport implements AutoCloseable {
    * makes tens of thousands of such calls a second.
    */
   public Peer connectPaced(Topology.Node node) {
-    return addPeer(
+    ownPacedPeerCount.incrementAndGet();
+    return createPeer(
         node, pacedOutboxes.get(pacedPeerCount.getAndIncrement() % pacedOutboxes.size()));
   }
 
-  private Peer addPeer(Topology.Node node, Outbox interactiveOutbox) {
+  private Peer createPeer(Topology.Node node, Outbox interactiveOutbox) {
     Peer peer = new Peer(this, node, interactiveOutbox, new Outbox(eventLoops.next(), null));
-    peers.add(peer);
+    addPeer(peer);
     return peer;
+  }
+
+  private void addPeer(Peer peer) {
+    peers.add(peer);
+    if (parent != null) {
+      parent.addPeer(peer);
+    }
   }
 
   /**
@@ -151,6 +189,9 @@ public final class Transport implements AutoCloseable {
 
   void removePeer(Peer peer) {
     peers.remove(peer);
+    if (parent != null) {
+      parent.removePeer(peer);
+    }
   }
 
   boolean acceptsCompression(Channel channel) {
@@ -182,6 +223,10 @@ public final class Transport implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The returned future is complete.
   public void close() {
     peers.forEach(Peer::close);
+    if (parent != null) {
+      pacedPeerCount.addAndGet(-ownPacedPeerCount.getAndSet(0));
+      return;
+    }
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     pacedOutboxes.forEach(Outbox::stopPacing);
   }

@@ -109,9 +109,7 @@ class FrameFuzzTest {
 
   private EmbeddedChannel openChannel() {
     EmbeddedChannel channel = new EmbeddedChannel();
-    channel
-        .pipeline()
-        .addLast(new ServerConnection(channel, "server", credentials, routes.copyHandlers()));
+    channel.pipeline().addLast(new ServerConnection(channel, "server", credentials, routes));
     return channel;
   }
 

@@ -57,9 +57,7 @@ class ServerConnectionTest {
   private void openConnection(Routes.Handler handler) {
     Credentials credentials = Credentials.ofSecret(TransportTest.SECRET);
     Routes routes = new Routes().addInline(1, handler);
-    channel
-        .pipeline()
-        .addLast(new ServerConnection(channel, "server", credentials, routes.copyHandlers()));
+    channel.pipeline().addLast(new ServerConnection(channel, "server", credentials, routes));
     byte[] hello = new byte[1 + Frames.NONCE_BYTES];
     hello[0] = Frames.PROTOCOL_VERSION;
     channel.writeInbound(createFrame(Frames.HELLO, 0, hello));

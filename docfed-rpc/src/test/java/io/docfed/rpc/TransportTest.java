@@ -17,11 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,6 +103,58 @@ class TransportTest {
 
   private byte[] call(int method) {
     return peer.call(TrafficClass.INTERACTIVE, method, MESSAGE, Deadline.createUnlimited());
+  }
+
+  @Test
+  void boundTransportSendsItsVersionAndClosesOnlyItsOwnClients() {
+    int method = 50;
+    routes.addInline(method, call -> call.respond(Longs.toByteArray(call.getDefinitionVersion())));
+    DefinitionBinding binding = DefinitionBinding.of(3);
+    Peer boundPeer;
+    try (Transport bound = clientTransport.bindTo(binding)) {
+      boundPeer = bound.connect(node);
+      assertThat(readLong(boundPeer, method)).isEqualTo(3);
+      binding.advanceTo(4);
+      assertThat(readLong(boundPeer, method)).isEqualTo(4);
+    }
+    assertFails(() -> readLong(boundPeer, method), ErrorCode.SOURCE_UNREACHABLE);
+    assertThat(readLong(peer, method)).isEqualTo(DefinitionBinding.UNBOUND_VERSION);
+  }
+
+  @Test
+  void restartedCallGetsOnlyTheResponseOfItsSecondHandler() throws InterruptedException {
+    BlockingQueue<ServerCall> calls = new LinkedBlockingQueue<>();
+    routes.setFallback(calls::add);
+    CompletableFuture<byte[]> response = CompletableFuture.supplyAsync(() -> call(50));
+    ServerCall first = calls.take();
+
+    server.restartCalls();
+    ServerCall second = calls.take();
+    first.fail(new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "the store is closed"));
+    second.respond(second.getPayload());
+
+    assertThat(first.getDeadline().isCancelled()).isTrue();
+    assertThat(response.join()).isEqualTo(MESSAGE);
+  }
+
+  @Test
+  void restartFailsAStreamThatHasBegun() throws InterruptedException {
+    try (ResponseStream stream =
+        peer.openStream(
+            TrafficClass.BULK, STREAM, Ints.toByteArray(1000), Deadline.createUnlimited())) {
+      assertThat(stream.readItem()).isNotEmpty();
+      server.restartCalls();
+      assertThatThrownBy(
+              () -> {
+                while (stream.readItem() != null) {}
+              })
+          .hasMessageContaining("has switched to another cluster definition");
+    }
+  }
+
+  private static long readLong(Peer client, int method) {
+    return Longs.fromByteArray(
+        client.call(TrafficClass.INTERACTIVE, method, MESSAGE, Deadline.createUnlimited()));
   }
 
   private static void assertFails(Runnable action, ErrorCode expected) {

@@ -2,16 +2,16 @@ package io.docfed.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.Mediator;
+import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.admission.AdmissionController;
+import io.docfed.mediator.query.QueryService;
 import io.docfed.model.Deadline;
-import io.docfed.model.catalog.Federation;
 import io.docfed.model.schema.Schema;
-import io.docfed.rpc.Peer;
 import io.docfed.server.api.AccountEndpoints;
 import io.docfed.server.api.AmendmentEndpoints;
 import io.docfed.server.api.CatalogEndpoints;
-import io.docfed.server.api.ClusterMonitor;
 import io.docfed.server.api.ImportEndpoint;
 import io.docfed.server.api.MonitoringEndpoints;
 import io.docfed.server.api.QueryEndpoints;
@@ -30,9 +30,12 @@ import io.docfed.server.request.AuditLog;
 import io.docfed.server.request.RequestTracker;
 import io.docfed.server.request.RevocationMonitor;
 import io.docfed.server.request.ServerMetrics;
+import io.docfed.server.runtime.MediatorRuntime;
+import io.docfed.server.runtime.RuntimeHolder;
+import io.docfed.server.runtime.VersionedAmendments;
+import io.docfed.server.runtime.VersionedQueries;
 import io.docfed.server.warmup.StartupProbe;
 import io.docfed.server.warmup.WarmUp;
-import io.docfed.view.node.ViewMonitor;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -41,6 +44,8 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,23 +72,21 @@ public final class ClientServer implements AutoCloseable {
   /**
    * Starts listening.
    *
-   * @param sourcePeers the source nodes whose state the server reports
+   * @param commitLog holds the accounts, and is bound to no definition
    * @param admission the mediator's lanes and memory, which forwarded amendments use too
    */
   public ClientServer(
-      Mediator mediator,
+      RuntimeHolder runtimes,
+      CommitLog commitLog,
       MediatorSettings settings,
-      List<Peer> sourcePeers,
       AdmissionController admission,
-      ViewMonitor views,
       Path dataDirectory)
       throws IOException {
     options = settings.options();
     SslContext tls = createTls(settings);
     Clock clock = Clock.systemUTC();
     AccountDirectory accounts =
-        new AccountDirectory(
-            new CommitLogAccountStore(mediator.commitLog()), clock, System::nanoTime);
+        new AccountDirectory(new CommitLogAccountStore(commitLog), clock, System::nanoTime);
     Authenticator authenticator =
         new Authenticator(
             settings.administratorTokenHash(),
@@ -106,33 +109,29 @@ public final class ClientServer implements AutoCloseable {
             metrics,
             auditLog,
             options.slowQueryThreshold(),
-            user -> user.hidesPlacement(mediator.getFederation()));
+            user -> hidesPlacement(user, runtimes.findCurrent()));
     revocations = new RevocationMonitor(tracker, authenticator);
-    monitoring = new MonitoringEndpoints(mediator, views, tracker, metrics);
-    Federation federation = mediator.getFederation();
-    Schema schema = federation.getSchema();
-    ClusterMonitor cluster = new ClusterMonitor(federation, mediator.commitLog(), sourcePeers);
-    cluster.registerGauges(metrics);
-    ViewEndpoint viewEndpoint = new ViewEndpoint(federation, views);
-    viewEndpoint.registerGauges(metrics);
-    WarmUp warmUp =
-        new WarmUp(
-            federation,
-            options.warmUpTime(),
-            new StartupProbe(cluster, views, options.warmUpTime().multipliedBy(2)),
-            tokenHash ->
-                createWarmUpProtocol(
-                    mediator, new Authenticator(tokenHash, accounts, null, clock)));
+    monitoring = new MonitoringEndpoints(commitLog, runtimes, tracker, metrics);
+    runtimes.subscribe(
+        runtime -> {
+          metrics.removeNodeGauges();
+          runtime.cluster().registerGauges(metrics);
+          ViewEndpoint.registerGauges(runtime.views(), metrics);
+        });
+
+    Supplier<Schema> schema = () -> runtimes.getCurrent().getSchema();
+    QueryService queries = new VersionedQueries(runtimes);
+    LongSupplier warmUp = () -> createWarmUp(runtimes.getCurrent(), accounts, clock).runSamples();
     routes =
         Stream.of(
-                new QueryEndpoints(schema, mediator.getQueries()).listRoutes(),
-                new AmendmentEndpoints(schema, mediator.getAmendments()).listRoutes(),
+                new QueryEndpoints(schema, queries).listRoutes(),
+                new AmendmentEndpoints(schema, new VersionedAmendments(runtimes)).listRoutes(),
                 new AccountEndpoints(accounts, schema).listRoutes(),
-                new CatalogEndpoints(federation, cluster).listRoutes(),
-                new ImportEndpoint(mediator).listRoutes(),
+                new CatalogEndpoints(runtimes::getCurrent).listRoutes(),
+                new ImportEndpoint(() -> runtimes.getCurrent().mediator()).listRoutes(),
                 monitoring.listRoutes(),
-                viewEndpoint.listRoutes(),
-                new WarmUpEndpoint(warmUp::runSamples).listRoutes(),
+                new ViewEndpoint(runtimes::getCurrent).listRoutes(),
+                new WarmUpEndpoint(warmUp).listRoutes(),
                 new StaticFiles(options.oidc()).listRoutes())
             .flatMap(List::stream)
             .toList();
@@ -143,7 +142,7 @@ public final class ClientServer implements AutoCloseable {
               ? 0
               : listeners.listen(
                   postgresAddress,
-                  new PostgresProtocol(schema, mediator.getQueries(), authenticator, tracker, tls)
+                  new PostgresProtocol(schema, queries, authenticator, tracker, tls)
                       ::configurePipeline);
       httpPort =
           listeners.listen(
@@ -153,10 +152,21 @@ public final class ClientServer implements AutoCloseable {
       releaseResources();
       throw e;
     }
-    Thread.ofPlatform()
-        .daemon()
-        .name("warm-up")
-        .start(() -> monitoring.warmUpWhenReady(warmUp::runSamples));
+    Thread.ofPlatform().daemon().name("warm-up").start(() -> monitoring.warmUpWhenReady(warmUp));
+  }
+
+  private static boolean hidesPlacement(Principal user, @Nullable MediatorRuntime runtime) {
+    return runtime != null && user.hidesPlacement(runtime.getFederation());
+  }
+
+  private WarmUp createWarmUp(MediatorRuntime runtime, AccountDirectory accounts, Clock clock) {
+    return new WarmUp(
+        runtime.getFederation(),
+        options.warmUpTime(),
+        new StartupProbe(runtime.cluster(), runtime.views(), options.warmUpTime().multipliedBy(2)),
+        tokenHash ->
+            createWarmUpProtocol(
+                runtime.mediator(), new Authenticator(tokenHash, accounts, null, clock)));
   }
 
   /**
@@ -165,7 +175,7 @@ public final class ClientServer implements AutoCloseable {
    */
   private HttpProtocol createWarmUpProtocol(Mediator mediator, Authenticator authenticator) {
     AdmissionController admission = new AdmissionController(options.limits());
-    Schema schema = mediator.getFederation().getSchema();
+    Supplier<Schema> schema = mediator.getFederation()::getSchema;
     return new HttpProtocol(
         Stream.concat(
                 new QueryEndpoints(schema, mediator.getQueries()).listRoutes().stream(),
@@ -203,6 +213,11 @@ public final class ClientServer implements AutoCloseable {
 
   public boolean isHealthy() {
     return monitoring.isHealthy();
+  }
+
+  /** See {@link RequestTracker#hasRequestBefore}. */
+  boolean hasRequestBefore(long nanos) {
+    return tracker.hasRequestBefore(nanos);
   }
 
   List<Route> getRoutes() {

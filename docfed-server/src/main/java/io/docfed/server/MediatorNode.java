@@ -12,6 +12,9 @@ import io.docfed.rpc.Routes;
 import io.docfed.rpc.RpcServer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.server.runtime.ClusterMonitor;
+import io.docfed.server.runtime.MediatorRuntime;
+import io.docfed.server.runtime.RuntimeHolder;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.storage.DurableFiles;
 import io.docfed.view.build.BuildSettings;
@@ -69,7 +72,8 @@ public final class MediatorNode implements AutoCloseable {
               nodeName,
               transport,
               directory.resolve("views"),
-              BuildSettings.createDefault());
+              BuildSettings.createDefault(),
+              null);
       resources.register(views::close);
       Mediator mediator =
           new Mediator(
@@ -88,8 +92,11 @@ public final class MediatorNode implements AutoCloseable {
       resources.register(peerServer::close);
       List<Peer> sourcePeers =
           topology.getNodes(Topology.Role.SOURCE).stream().map(transport::connect).toList();
-      ClientServer server =
-          new ClientServer(mediator, settings, sourcePeers, admission, views, directory);
+      RuntimeHolder runtimes = new RuntimeHolder();
+      runtimes.publish(
+          new MediatorRuntime(
+              mediator, new ClusterMonitor(federation, commitLog, sourcePeers), views));
+      ClientServer server = new ClientServer(runtimes, commitLog, settings, admission, directory);
       resources.register(server::close);
       return new MediatorNode(resources, mediator, server);
     } catch (IOException | RuntimeException e) {

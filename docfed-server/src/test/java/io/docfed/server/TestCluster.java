@@ -26,6 +26,9 @@ import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.server.auth.Tokens;
 import io.docfed.server.json.Json;
+import io.docfed.server.runtime.ClusterMonitor;
+import io.docfed.server.runtime.MediatorRuntime;
+import io.docfed.server.runtime.RuntimeHolder;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.node.SourceNode;
@@ -177,13 +180,18 @@ final class TestCluster implements AutoCloseable {
             address,
             Tokens.hashToken(ADMIN_TOKEN),
             ServerOptions.parse(ConfigNode.parse("test", yaml), directory));
+    RuntimeHolder runtimes = new RuntimeHolder();
+    runtimes.publish(
+        new MediatorRuntime(
+            mediator,
+            new ClusterMonitor(federation, mediator.commitLog(), sourcePeers),
+            ViewMonitor.NONE));
     ClientServer started =
         new ClientServer(
-            mediator,
+            runtimes,
+            mediator.commitLog(),
             settings,
-            sourcePeers,
             new AdmissionController(settings.options().limits()),
-            ViewMonitor.NONE,
             mediatorDirectory);
     resources.register(started::close);
     return started;

@@ -7,7 +7,7 @@ import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
 import io.docfed.commitlog.LogHead;
 import io.docfed.model.Deadline;
-import io.docfed.server.api.ClusterMonitor;
+import io.docfed.server.runtime.ClusterMonitor;
 import io.docfed.server.warmup.StartupProbe;
 import io.docfed.view.node.ViewMonitor;
 import java.nio.file.Path;

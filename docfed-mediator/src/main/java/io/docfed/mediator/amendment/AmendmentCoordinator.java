@@ -13,8 +13,10 @@ import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.admission.TemporaryDiskBudget;
 import io.docfed.mediator.admission.Ticket;
 import io.docfed.mediator.io.SpooledOutput;
+import io.docfed.mediator.read.DefinitionChanges;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
+import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
@@ -161,7 +163,9 @@ public final class AmendmentCoordinator implements AmendmentService {
             SourceReader reader = startEarlyRead(request, log.getKnownHead().snapshot());
             LogHead head = log.readHead(call.getDeadline());
             PendingAmendment.Result result =
-                runAmendment(new PendingAmendment(request, guard, head, forwarded.epoch(), reader));
+                runAmendment(
+                    new PendingAmendment(request, guard, head, forwarded.epoch(), reader),
+                    forwarded.body());
             // After this refusal the sender runs its own copy, which an abort would fence.
             return Forwarder.encodeOutcome(
                 result instanceof PendingAmendment.Refused(DocfedException error)
@@ -176,22 +180,67 @@ public final class AmendmentCoordinator implements AmendmentService {
   public AmendmentOutcome amend(
       InputStream body, Principal principal, StartListener listener, LongConsumer memoryBudget)
       throws IOException {
+    return amend(body, principal, listener, memoryBudget, OutdatedAmendmentException.UNKNOWN_EPOCH);
+  }
+
+  /** The request's attempts carry no epoch above maxEpoch. */
+  private AmendmentOutcome amend(
+      InputStream body,
+      Principal principal,
+      StartListener listener,
+      LongConsumer memoryBudget,
+      long maxEpoch)
+      throws IOException {
     RequestParser parser = new RequestParser(schema, documents, memoryBudget);
+    byte[] smallBody = null;
     try {
+      byte[] start = body.readNBytes(SMALL_BODY_BYTES);
+      smallBody = start.length < SMALL_BODY_BYTES ? start : null;
       return handleBody(
+          start,
           body,
           parser,
           principal,
           byteCount -> changeBodyMemory(memoryBudget, byteCount),
           Deadline.createUnlimited(),
-          (request, bytes) -> submitRequest(request, bytes, principal, listener));
+          (request, bytes) -> submitRequest(request, bytes, principal, listener, maxEpoch));
+    } catch (OutdatedAmendmentException e) {
+      throw e;
     } catch (BodyMemoryLimitException e) {
       return refuseOversizedBody(parser.getAmendmentId(), e);
     } catch (DocfedException e) {
-      return e.getCode() == ErrorCode.OVERLOADED
-          ? new AmendmentOutcome.Aborted(e)
-          : refuseUnparsed(parser.getAmendmentId(), e);
+      if (e.getCode() == ErrorCode.OVERLOADED) {
+        return new AmendmentOutcome.Aborted(e);
+      }
+      return refuseUnparsed(parser.getAmendmentId(), checkDefinition(e, smallBody, maxEpoch));
     }
+  }
+
+  @Override
+  public AmendmentOutcome resume(
+      OutdatedAmendmentException outdated,
+      Principal principal,
+      StartListener listener,
+      LongConsumer memoryBudget)
+      throws IOException {
+    return amend(
+        new ByteArrayInputStream(outdated.body), principal, listener, memoryBudget, outdated.epoch);
+  }
+
+  /**
+   * Returns the error with which to refuse a request. Throws if a later definition may accept it,
+   * unless its body is large, and so cannot be parsed again.
+   */
+  private DocfedException checkDefinition(
+      DocfedException error, byte @Nullable [] smallBody, long epoch) {
+    DefinitionChangedException change = DefinitionChanges.findChange(log, error);
+    if (change == null) {
+      return error;
+    }
+    if (smallBody != null) {
+      throw new OutdatedAmendmentException(change, smallBody, epoch);
+    }
+    return new DocfedException(ErrorCode.SOURCE_UNREACHABLE, change.getMessage(), error);
   }
 
   private static void changeBodyMemory(LongConsumer memoryBudget, long byteCount) {
@@ -229,6 +278,7 @@ public final class AmendmentCoordinator implements AmendmentService {
    * the client.
    */
   private <T> T handleBody(
+      byte[] start,
       InputStream body,
       RequestParser parser,
       Principal principal,
@@ -236,7 +286,6 @@ public final class AmendmentCoordinator implements AmendmentService {
       Deadline deadline,
       RequestHandler<T> handler)
       throws IOException {
-    byte[] start = body.readNBytes(SMALL_BODY_BYTES);
     if (start.length < SMALL_BODY_BYTES) {
       try (AmendmentRequest request =
           parser.parse(new ByteArrayInputStream(start), principal.name())) {
@@ -261,14 +310,16 @@ public final class AmendmentCoordinator implements AmendmentService {
   }
 
   /**
-   * Throws nothing: after the listener, every refusal goes through the log. The listener, the read
-   * of the head, and the document's read or the forwarding all overlap.
+   * Throws only an {@link OutdatedAmendmentException}: after the listener, every refusal goes
+   * through the log. The listener, the read of the head, and the document's read or the forwarding
+   * all overlap.
    */
   private AmendmentOutcome submitRequest(
       AmendmentRequest request,
       byte @Nullable [] smallBody,
       Principal principal,
-      StartListener listener) {
+      StartListener listener,
+      long maxEpoch) {
     LogHead knownHead = log.getKnownHead();
     Supplier<LogHead> head = BackgroundCall.start(() -> log.readHead(Deadline.createUnlimited()));
     Peer owner = smallBody == null ? null : forwarder.findOwner(request.id());
@@ -298,18 +349,20 @@ public final class AmendmentCoordinator implements AmendmentService {
               : forwarder.forward(
                   owner,
                   new Forwarder.ForwardedRequest(
-                      requireNonNull(smallBody), principal, knownHead.epoch()));
+                      requireNonNull(smallBody), principal, Math.min(maxEpoch, knownHead.epoch())));
       if (forwarded != null) {
         return forwarded;
       }
-      amendment = new PendingAmendment(request, guard, head.get(), head.get().epoch(), reader);
+      amendment =
+          new PendingAmendment(
+              request, guard, head.get(), Math.min(maxEpoch, head.get().epoch()), reader);
     } catch (DocfedException e) {
-      return refuseRequest(request, e);
+      return refuseRequest(request, checkDefinition(e, smallBody, maxEpoch));
     }
     if (smallBody == null) {
       amendment.maxBatchSize = 1;
     }
-    return resolveResult(request, runAmendment(amendment));
+    return resolveResult(request, runAmendment(amendment, smallBody));
   }
 
   /**
@@ -354,11 +407,15 @@ public final class AmendmentCoordinator implements AmendmentService {
   }
 
   /** Returns the result as the amendment's user may see it. */
-  private PendingAmendment.Result runAmendment(PendingAmendment amendment) {
+  private PendingAmendment.Result runAmendment(
+      PendingAmendment amendment, byte @Nullable [] smallBody) {
     PendingAmendment.Result result = queues.run(amendment);
     return result instanceof PendingAmendment.Refused(DocfedException error)
         ? new PendingAmendment.Refused(
-            amendment.guard.redactRefusal(amendment.request.id(), error, context.federation()))
+            amendment.guard.redactRefusal(
+                amendment.request.id(),
+                checkDefinition(error, smallBody, amendment.epoch),
+                context.federation()))
         : result;
   }
 
@@ -460,6 +517,7 @@ public final class AmendmentCoordinator implements AmendmentService {
             Path.of(System.getProperty("java.io.tmpdir")),
             context.diskBudget().createReservation(principal.name()))) {
       handleBody(
+          body.readNBytes(SMALL_BODY_BYTES),
           body,
           parser,
           principal,

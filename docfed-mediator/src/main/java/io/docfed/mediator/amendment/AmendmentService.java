@@ -34,9 +34,18 @@ public interface AmendmentService extends AutoCloseable {
    * @param memoryBudget receives each change in the bytes that the request holds, and may throw for
    *     an increase
    * @throws IOException if body cannot be read, in which case nothing has changed
+   * @throws OutdatedAmendmentException if this service's definition is no longer active
    */
   AmendmentOutcome amend(
       InputStream body, Principal principal, StartListener listener, LongConsumer memoryBudget)
+      throws IOException;
+
+  /** Like {@link #amend}, for an amendment that the service of an earlier definition began. */
+  AmendmentOutcome resume(
+      OutdatedAmendmentException outdated,
+      Principal principal,
+      StartListener listener,
+      LongConsumer memoryBudget)
       throws IOException;
 
   /** Runs an amendment without a memory budget. */

@@ -120,6 +120,18 @@ public record MaterializedView(
     return String.join("; ", parts);
   }
 
+  /** Returns whether a slice that is open for this definition can serve {@code other} too. */
+  public boolean hasSameStorage(MaterializedView other) {
+    return describeContent().equals(other.describeContent())
+        && source.capabilities().equals(other.source.capabilities())
+        && source.store().equals(other.source.store())
+        && Field.haveSameDefinitions(listStoredFields(), other.listStoredFields());
+  }
+
+  private List<Field> listStoredFields() {
+    return source.views().stream().flatMap(view -> view.fields().stream()).toList();
+  }
+
   /** {@link FieldFilter#toString} abbreviates long lists. */
   private static String describe(Atom atom) {
     return atom.fragment()

@@ -1,5 +1,7 @@
 package io.docfed.model.schema;
 
+import com.google.common.collect.Streams;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,16 @@ public record Field(
 
   public Field(int fragmentIndex, int index, String name, DataType type, boolean nullable) {
     this(fragmentIndex, index, name, type, nullable, Presence.ENSURED);
+  }
+
+  /** Returns whether the lists are equal, and their fields have equal types and constraints. */
+  public static boolean haveSameDefinitions(List<Field> left, List<Field> right) {
+    return left.equals(right)
+        && Streams.zip(left.stream(), right.stream(), Field::hasSameValues).allMatch(same -> same);
+  }
+
+  private boolean hasSameValues(Field other) {
+    return type.equals(other.type) && nullable == other.nullable && presence == other.presence;
   }
 
   /** Returns whether a query may see NULL as the field's value. */

@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -34,9 +35,9 @@ public final class AccountEndpoints {
   private static final Duration DEFAULT_TOKEN_LIFETIME = Duration.ofDays(90);
 
   private final AccountDirectory directory;
-  private final Schema schema;
+  private final Supplier<Schema> schema;
 
-  public AccountEndpoints(AccountDirectory directory, Schema schema) {
+  public AccountEndpoints(AccountDirectory directory, Supplier<Schema> schema) {
     this.directory = directory;
     this.schema = schema;
   }
@@ -117,7 +118,7 @@ public final class AccountEndpoints {
       throw JsonFields.createInvalid(
           "role", "cannot be administrator for a user with a policy, who could remove it");
     }
-    policy.compile(schema);
+    policy.compile(schema.get());
   }
 
   private void confirmAccess(Exchange exchange) {

@@ -19,6 +19,7 @@ import io.docfed.server.request.Operation;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Amendments, their status and preview, and the history of a document. */
 public final class AmendmentEndpoints {
@@ -29,10 +30,10 @@ public final class AmendmentEndpoints {
 
   private static final int MAX_HISTORY_PAGE = 1000;
 
-  private final Schema schema;
+  private final Supplier<Schema> schema;
   private final AmendmentService amendments;
 
-  public AmendmentEndpoints(Schema schema, AmendmentService amendments) {
+  public AmendmentEndpoints(Supplier<Schema> schema, AmendmentService amendments) {
     this.schema = schema;
     this.amendments = amendments;
   }
@@ -142,7 +143,7 @@ public final class AmendmentEndpoints {
   }
 
   private void readHistory(Exchange exchange) throws IOException {
-    DocumentId id = QueryEndpoints.parseDocumentPath(schema, exchange);
+    DocumentId id = QueryEndpoints.parseDocumentPath(schema.get(), exchange);
     JsonFields parameters =
         exchange.getQueryParameters(
             "before", "limit", "change_offset", "max_changes", "numbers_as_strings");

@@ -14,17 +14,17 @@ import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
 import io.docfed.server.json.Json;
 import io.docfed.server.request.Operation;
+import io.docfed.server.runtime.ClusterMonitor;
+import io.docfed.server.runtime.MediatorRuntime;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** The schema with the sources of its parts, and the state of those sources. */
 public final class CatalogEndpoints {
-  private final Federation federation;
-  private final Supplier<ClusterMonitor.State> clusterState;
+  private final Supplier<MediatorRuntime> runtimes;
 
-  public CatalogEndpoints(Federation federation, Supplier<ClusterMonitor.State> clusterState) {
-    this.federation = federation;
-    this.clusterState = clusterState;
+  public CatalogEndpoints(Supplier<MediatorRuntime> runtimes) {
+    this.runtimes = runtimes;
   }
 
   public List<Route> listRoutes() {
@@ -34,7 +34,9 @@ public final class CatalogEndpoints {
   }
 
   private void describeCluster(Exchange exchange) {
-    ClusterMonitor.State state = clusterState.get();
+    MediatorRuntime runtime = runtimes.get();
+    Federation federation = runtime.getFederation();
+    ClusterMonitor.State state = runtime.cluster().get();
     if (exchange.getPrincipal().hidesCounters(federation)) {
       state = state.withoutCounters();
     }
@@ -45,6 +47,7 @@ public final class CatalogEndpoints {
   }
 
   private void describeSchema(Exchange exchange) {
+    Federation federation = runtimes.get().getFederation();
     Schema schema = federation.getSchema();
     DocumentAccess access = exchange.getPrincipal().policy().compile(schema);
     ObjectNode body = Json.createObject().put("type", schema.name());

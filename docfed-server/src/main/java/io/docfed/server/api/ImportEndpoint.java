@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,12 +25,12 @@ import org.slf4j.LoggerFactory;
 public final class ImportEndpoint {
   private static final Logger LOG = LoggerFactory.getLogger(ImportEndpoint.class);
 
-  private final Mediator mediator;
+  private final Supplier<Mediator> mediator;
 
   /** An import bounds its own memory, outside the budget of requests, so only one may run. */
   private final Semaphore permit = new Semaphore(1);
 
-  public ImportEndpoint(Mediator mediator) {
+  public ImportEndpoint(Supplier<Mediator> mediator) {
     this.mediator = mediator;
   }
 
@@ -49,6 +50,7 @@ public final class ImportEndpoint {
       String queryId = QueryId.format(exchange.request().getId());
       Importer.Result result =
           mediator
+              .get()
               .createImporter(
                   deadline, progress -> LOG.debug("import query_id={}: {}", queryId, progress))
               .importJsonLines("the request body", openCheckedBody(exchange));

@@ -8,13 +8,11 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
-import io.docfed.mediator.Mediator;
 import io.docfed.mediator.access.Role;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.QueryId;
 import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
@@ -23,7 +21,8 @@ import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Operation;
 import io.docfed.server.request.RequestTracker;
 import io.docfed.server.request.ServerMetrics;
-import io.docfed.view.node.ViewMonitor;
+import io.docfed.server.runtime.MediatorRuntime;
+import io.docfed.server.runtime.RuntimeHolder;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -52,23 +51,21 @@ public final class MonitoringEndpoints {
   /** Lets all callers share one probe, because the health endpoint needs no token. */
   private final Supplier<String> logStatus;
 
-  private final Federation federation;
-  private final ViewMonitor views;
+  private final RuntimeHolder runtimes;
   private volatile boolean isWarm;
   private final RequestTracker tracker;
   private final ServerMetrics metrics;
 
   public MonitoringEndpoints(
-      Mediator mediator, ViewMonitor views, RequestTracker tracker, ServerMetrics metrics) {
-    federation = mediator.getFederation();
-    this.views = views;
+      CommitLog commitLog, RuntimeHolder runtimes, RequestTracker tracker, ServerMetrics metrics) {
+    this.runtimes = runtimes;
     this.tracker = tracker;
     this.metrics = metrics;
     LoadingCache<CommitLog, String> probes =
         Caffeine.newBuilder()
             .expireAfterWrite(Duration.ofMillis(100))
             .build(MonitoringEndpoints::probeLog);
-    logStatus = () -> probes.get(mediator.commitLog());
+    logStatus = () -> probes.get(commitLog);
   }
 
   private static String probeLog(CommitLog commitLog) {
@@ -120,9 +117,15 @@ public final class MonitoringEndpoints {
       return "draining";
     }
     String status = tracker.canAudit() ? logStatus.get() : "audit log unavailable";
-    return !status.equals(READY)
-        ? status
-        : !views.isReady() ? "opening views" : isWarm ? READY : WARMING_UP;
+    // A later definition opens its views while the mediator serves.
+    if (!status.equals(READY) || isWarm) {
+      return status;
+    }
+    MediatorRuntime runtime = runtimes.findCurrent();
+    if (runtime == null) {
+      return "reading the cluster definition";
+    }
+    return runtime.views().isReady() ? WARMING_UP : "opening views";
   }
 
   private void reportHealth(Exchange exchange) {
@@ -134,7 +137,7 @@ public final class MonitoringEndpoints {
   }
 
   private void writeMetrics(Exchange exchange) {
-    if (exchange.getPrincipal().hidesCounters(federation)) {
+    if (exchange.getPrincipal().hidesCounters(runtimes.getCurrent().getFederation())) {
       throw new DocfedException(
           ErrorCode.FORBIDDEN,
           "you cannot read metrics, because they depend on data that your policy hides");
@@ -155,7 +158,7 @@ public final class MonitoringEndpoints {
             .limit(MAX_LISTED_QUERIES)
             .map(MonitoringEndpoints::describeQuery)
             .toList();
-    if (exchange.getPrincipal().hidesCounters(federation)) {
+    if (exchange.getPrincipal().hidesCounters(runtimes.getCurrent().getFederation())) {
       queries.forEach(query -> query.remove(DATA_DEPENDENT_FIELDS));
     }
     exchange.writeJson(Map.of("queries", queries));

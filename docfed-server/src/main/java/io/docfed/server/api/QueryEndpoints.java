@@ -36,6 +36,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +62,10 @@ public final class QueryEndpoints {
           .toList();
   private static final byte[] ROWS_START = "{\"rows\":[".getBytes(UTF_8);
 
-  private final Schema schema;
+  private final Supplier<Schema> schema;
   private final QueryService queries;
 
-  public QueryEndpoints(Schema schema, QueryService queries) {
+  public QueryEndpoints(Supplier<Schema> schema, QueryService queries) {
     this.schema = schema;
     this.queries = queries;
   }
@@ -221,7 +222,7 @@ public final class QueryEndpoints {
   }
 
   private void getDocument(Exchange exchange) {
-    DocumentId id = parseDocumentPath(schema, exchange);
+    DocumentId id = parseDocumentPath(schema.get(), exchange);
     JsonFields parameters =
         exchange.getQueryParameters("snapshot", "numbers_as_strings", "timeout_ms");
     Long snapshot = parameters.findLong("snapshot", 0, Long.MAX_VALUE);

@@ -3,17 +3,18 @@ package io.docfed.server.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.mediator.access.Role;
-import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Topology;
 import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
 import io.docfed.server.json.Json;
 import io.docfed.server.request.Operation;
 import io.docfed.server.request.ServerMetrics;
+import io.docfed.server.runtime.MediatorRuntime;
 import io.docfed.view.node.ViewMonitor;
 import io.docfed.view.node.ViewStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +28,10 @@ public final class ViewEndpoint {
           "lag", ViewStatus::lag,
           "uncovered.ids", ViewStatus::uncoveredIdCount);
 
-  private final Federation federation;
-  private final ViewMonitor monitor;
+  private final Supplier<MediatorRuntime> runtimes;
 
-  public ViewEndpoint(Federation federation, ViewMonitor monitor) {
-    this.federation = federation;
-    this.monitor = monitor;
+  public ViewEndpoint(Supplier<MediatorRuntime> runtimes) {
+    this.runtimes = runtimes;
   }
 
   public List<Route> listRoutes() {
@@ -40,7 +39,7 @@ public final class ViewEndpoint {
   }
 
   /** A replica that does not answer has the coverage 0, and its other values are unknown. */
-  public void registerGauges(ServerMetrics metrics) {
+  public static void registerGauges(ViewMonitor monitor, ServerMetrics metrics) {
     for (ViewMonitor.Replica replica : monitor.listReplicas()) {
       GAUGES.forEach(
           (name, gauge) ->
@@ -61,10 +60,11 @@ public final class ViewEndpoint {
   private void listViews(Exchange exchange) {
     ObjectNode body = Json.createObject();
     ArrayNode entries = body.putArray("views");
-    for (ViewMonitor.Replica replica : monitor.listReplicas()) {
+    MediatorRuntime runtime = runtimes.get();
+    for (ViewMonitor.Replica replica : runtime.views().listReplicas()) {
       ObjectNode entry = entries.addObject();
       describeReplica(entry, replica.viewName(), replica.node(), replica.status().get());
-      if (exchange.getPrincipal().hidesCounters(federation)) {
+      if (exchange.getPrincipal().hidesCounters(runtime.getFederation())) {
         entry.retain("name", "node", "shard", "state");
       } else if (!exchange.getPrincipal().role().includes(Role.ADMINISTRATOR)) {
         entry.remove("problem");

@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContext;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up connections of the PostgreSQL protocol, and holds what they share. */
@@ -25,7 +26,7 @@ public final class PostgresProtocol {
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  final Schema schema;
+  final Supplier<Schema> schema;
   final QueryService queries;
   final Authenticator authenticator;
   final RequestTracker tracker;
@@ -35,7 +36,7 @@ public final class PostgresProtocol {
   private final Map<Long, Runnable> cancellersByKey = new ConcurrentHashMap<>();
 
   public PostgresProtocol(
-      Schema schema,
+      Supplier<Schema> schema,
       QueryService queries,
       Authenticator authenticator,
       RequestTracker tracker,

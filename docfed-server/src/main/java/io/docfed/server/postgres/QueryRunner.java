@@ -142,7 +142,7 @@ final class QueryRunner {
   }
 
   private SystemCatalog createCatalog(Principal user) {
-    return new SystemCatalog(protocol.schema, user, session);
+    return new SystemCatalog(protocol.schema.get(), user, session);
   }
 
   /**

@@ -90,6 +90,11 @@ public final class RequestTracker {
         .toList();
   }
 
+  /** Returns whether a request that began before that {@link System#nanoTime} still runs. */
+  public boolean hasRequestBefore(long nanos) {
+    return requestsById.values().stream().anyMatch(request -> request.getStartNanos() - nanos < 0);
+  }
+
   public int getActiveCount() {
     return requestsById.size();
   }

@@ -70,6 +70,13 @@ public final class ServerMetrics {
         .register(registry);
   }
 
+  /** Removes the gauges of all source nodes and views, which belong to an earlier definition. */
+  public void removeNodeGauges() {
+    registry.getMeters().stream()
+        .filter(meter -> meter instanceof Gauge && meter.getId().getTag("node") != null)
+        .forEach(registry::remove);
+  }
+
   /** Returns all metrics in Prometheus's text format. */
   public String scrape() {
     return registry.scrape();

@@ -1,6 +1,6 @@
 package io.docfed.server.warmup;
 
-import io.docfed.server.api.ClusterMonitor;
+import io.docfed.server.runtime.ClusterMonitor;
 import io.docfed.view.node.ViewMonitor;
 import java.time.Duration;
 import java.util.List;

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,13 +47,15 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   private final Deadline lifetime = Deadline.createUnlimited();
   private volatile boolean hasListedReadyHost;
 
+  /** Takes over the slices of {@code previous}, the views of an earlier definition, if not null. */
   public MediatorViews(
       ViewEnvironment environment,
       Topology topology,
       String nodeName,
       Transport transport,
       Path directory,
-      BuildSettings settings)
+      BuildSettings settings,
+      @Nullable MediatorViews previous)
       throws IOException {
     Federation federation = environment.federation();
     List<MaterializedView> localViews =
@@ -77,7 +80,8 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
                 1,
                 Replicas.connect(topology, topology.getNode(nodeName), transport)),
             directory,
-            settings.withMaxByteCount(maxByteCount));
+            settings.withMaxByteCount(maxByteCount),
+            previous == null ? null : previous.host);
     peers = topology.getNodes(Topology.Role.VIEW).stream().map(transport::connect).toList();
     for (MaterializedView view : localViews) {
       replicas.add(

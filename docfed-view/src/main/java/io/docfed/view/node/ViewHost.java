@@ -39,6 +39,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ViewHost.class);
   private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration REOPEN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration METADATA_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MEASUREMENT_INTERVAL = Duration.ofMinutes(1);
 
@@ -70,6 +72,11 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private final ViewEnvironment environment;
   private final Assignment assignment;
   private final Map<String, StoredView> views = new LinkedHashMap<>();
+
+  /** For each view whose slices must be opened again: the previous host's, which has them open. */
+  private final Map<StoredView, StoredView> reopenedViews = new HashMap<>();
+
+  private final boolean isSuccessor;
   private final Deadline lifetime = Deadline.createUnlimited();
   private final BuildThrottle throttle = new BuildThrottle();
   private final ViewFingerprints fingerprints;
@@ -78,12 +85,13 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private final BuildScheduler scheduler;
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
-  /** Whether the log is known to contain the position of every stored slice. */
-
   /** Starts with the first status that is ready. */
   private final Supplier<Stopwatch> readyStopwatch = Suppliers.memoize(Stopwatch::createStarted);
 
+  /** Whether the log is known to contain the position of every stored slice. */
   private volatile boolean isVerified;
+
+  private volatile boolean isReplaced;
 
   private volatile @Nullable ViewLayout layout;
   private volatile @Nullable IdDistribution distribution;
@@ -94,12 +102,32 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   public ViewHost(
       ViewEnvironment environment, Assignment assignment, Path directory, BuildSettings settings)
       throws IOException {
+    this(environment, assignment, directory, settings, null);
+  }
+
+  /**
+   * Replaces the host of an earlier definition, unless {@code previous} is null. That one stops,
+   * and its reads go on using the slices that the definitions share.
+   */
+  public ViewHost(
+      ViewEnvironment environment,
+      Assignment assignment,
+      Path directory,
+      BuildSettings settings,
+      @Nullable ViewHost previous)
+      throws IOException {
     this.environment = environment;
     this.assignment = assignment;
     for (MaterializedView view : assignment.views()) {
       views.put(view.name(), new StoredView(view, directory.resolve(view.name())));
     }
-    deleteOtherViews(directory);
+    isSuccessor = previous != null;
+    if (previous == null) {
+      deleteOtherViews(directory);
+    } else {
+      takeSlices(previous);
+    }
+
     Federation federation = environment.federation();
     // With an outdated federation file, a build would miss the documents of a new source.
     ViewRegistry.installCheck(environment.log(), federation);
@@ -208,7 +236,9 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   }
 
   private void maintainViews() {
-    views.values().parallelStream().forEach(this::openSlices);
+    if (!isSuccessor) {
+      views.values().parallelStream().forEach(this::openSlices);
+    }
     Deadline nextMetadataRead = Deadline.afterMillis(0);
     Deadline nextExpiry = Deadline.after(METADATA_INTERVAL);
     Deadline nextMeasurement = Deadline.after(MEASUREMENT_INTERVAL);
@@ -216,6 +246,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
       try {
         if (nextMetadataRead.isExpired()) {
           applyMetadata();
+          reopenSlices();
           nextMetadataRead = Deadline.after(METADATA_INTERVAL);
         }
         scheduler.startTasks();
@@ -334,8 +365,46 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     thread.start();
   }
 
+  private void takeSlices(ViewHost previous) {
+    previous.stopThreads();
+    previous.isReplaced = true;
+    for (StoredView earlier : previous.views.values()) {
+      MaterializedView definition = earlier.getDefinition();
+      StoredView view = views.get(definition.name());
+      if (view == null
+          || !view.getDefinition().describeContent().equals(definition.describeContent())) {
+        earlier.listSlices().forEach(slice -> slice.discard("its view was changed or removed"));
+      } else if (view.getDefinition().hasSameStorage(definition)) {
+        earlier.listSlices().forEach(view::addSlice);
+      } else {
+        reopenedViews.put(view, earlier);
+      }
+    }
+    // The previous host may have stopped before it had reopened these.
+    previous.reopenedViews.values().forEach(StoredView::close);
+  }
+
+  /** Opens the slices that get other indexes. The other views answer meanwhile. */
+  private void reopenSlices() {
+    reopenedViews.forEach(
+        (view, earlier) -> {
+          earlier.closeAndAwaitReads(Deadline.after(REOPEN_TIMEOUT));
+          openSlices(view);
+          view.listSlices().forEach(follower::addSlice);
+        });
+    reopenedViews.clear();
+  }
+
   @Override
   public void close() {
+    stopThreads();
+    if (!isReplaced) {
+      views.values().forEach(StoredView::close);
+      reopenedViews.values().forEach(StoredView::close);
+    }
+  }
+
+  private void stopThreads() {
     lifetime.cancel();
     // The first thread starts the others.
     for (int i = 0; i < threads.size(); i++) {
@@ -343,6 +412,5 @@ public final class ViewHost implements ViewReader, AutoCloseable {
       Uninterruptibles.joinUninterruptibly(threads.get(i));
     }
     scheduler.close();
-    views.values().forEach(StoredView::close);
   }
 }

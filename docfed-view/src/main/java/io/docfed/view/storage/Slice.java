@@ -65,6 +65,7 @@ public final class Slice implements AutoCloseable {
 
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile boolean isDiscarded;
+  private volatile boolean isReleased;
   private volatile SliceDescriptor descriptor;
   private volatile SliceState state = new SliceState(LogPosition.START, 0, Map.of(), List.of());
   private volatile SourceStatistics statistics = SourceStatistics.UNKNOWN;
@@ -302,6 +303,12 @@ public final class Slice implements AutoCloseable {
     } else {
       store.close();
     }
+    isReleased = true;
+  }
+
+  /** Returns whether the slice is closed, and no read uses its files. */
+  boolean isReleased() {
+    return isReleased;
   }
 
   /** Closes the slice and deletes its files. Its range is uncovered until it is built again. */

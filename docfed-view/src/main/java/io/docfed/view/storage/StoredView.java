@@ -1,6 +1,7 @@
 package io.docfed.view.storage;
 
 import com.google.common.collect.Lists;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,8 @@ import org.slf4j.LoggerFactory;
 /** The slices of one view in this process, and their directory. Thread-safe. */
 public final class StoredView implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoredView.class);
+
+  private static final long RELEASE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final MaterializedView definition;
   private final Path directory;
@@ -141,6 +145,14 @@ public final class StoredView implements AutoCloseable {
         pinned,
         IdRanges.subtract(request.range(), Lists.transform(pinned, PinnedSlice::getRange)),
         unknownIds);
+  }
+
+  /** Closes the slices, and waits until their running reads have released their files. */
+  public void closeAndAwaitReads(Deadline deadline) {
+    close();
+    while (!slices.stream().allMatch(Slice::isReleased) && !deadline.isExpired()) {
+      LockSupport.parkNanos(RELEASE_POLL_NANOS);
+    }
   }
 
   @Override

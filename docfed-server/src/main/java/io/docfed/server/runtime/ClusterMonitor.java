@@ -1,4 +1,4 @@
-package io.docfed.server.api;
+package io.docfed.server.runtime;
 
 import static java.util.Objects.requireNonNull;
 
@@ -31,12 +31,12 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
    */
   public record State(@Nullable Long snapshot, List<SourceNodeState> sourceNodes) {
     /** A reason can quote a document's id, which a user's policy may hide. */
-    State withoutReasons() {
+    public State withoutReasons() {
       return new State(snapshot, sourceNodes.stream().map(SourceNodeState::withoutReason).toList());
     }
 
     /** Request counts and lag depend on the documents that a row filter hides. */
-    State withoutCounters() {
+    public State withoutCounters() {
       return new State(
           snapshot, sourceNodes.stream().map(SourceNodeState::withoutCounters).toList());
     }

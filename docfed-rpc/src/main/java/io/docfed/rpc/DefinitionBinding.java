@@ -1,0 +1,52 @@
+package io.docfed.rpc;
+
+import io.docfed.model.DefinitionChangedException;
+
+/**
+ * The version of the cluster definition under which some clients work. Their calls carry it, and
+ * their commit log client returns nothing of a later version. Thread-safe.
+ */
+public final class DefinitionBinding {
+  /** The version of a client that depends on no definition. */
+  public static final long UNBOUND_VERSION = 0;
+
+  private final Runnable changeListener;
+  private volatile long version;
+
+  /** The changeListener runs whenever a client meets another version, and must not block. */
+  public DefinitionBinding(long version, Runnable changeListener) {
+    this.version = version;
+    this.changeListener = changeListener;
+  }
+
+  public static DefinitionBinding of(long version) {
+    return new DefinitionBinding(version, () -> {});
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** Adopts a later version, which changes nothing that the clients' owner uses. */
+  public void advanceTo(long laterVersion) {
+    version = laterVersion;
+  }
+
+  /** Returns whether the clients may see the commits that {@code activeVersion} governs. */
+  public boolean covers(long activeVersion) {
+    long current = version;
+    return current == UNBOUND_VERSION || activeVersion <= current;
+  }
+
+  /** Throws a {@link DefinitionChangedException} unless this {@link #covers} activeVersion. */
+  public void checkCovers(long activeVersion) {
+    if (!covers(activeVersion)) {
+      reportChange();
+      throw new DefinitionChangedException(version, activeVersion);
+    }
+  }
+
+  public void reportChange() {
+    changeListener.run();
+  }
+}
