@@ -11,4 +11,16 @@ import java.util.List;
 public record AmendmentBatch(DocumentId documentId, long readSnapshot, List<Member> members) {
   /** One amendment, with the {@link LogHead#epoch} that its request read first. */
   public record Member(AmendmentInfo info, long epoch, List<ChangePart> parts) {}
+
+  /** Returns one transaction for each member. */
+  public List<TransactionRequest> listTransactions() {
+    return members.stream()
+        .map(
+            member ->
+                new TransactionRequest(
+                    readSnapshot,
+                    member.epoch(),
+                    List.of(new DocumentWrite(documentId, member.info(), member.parts()))))
+        .toList();
+  }
 }

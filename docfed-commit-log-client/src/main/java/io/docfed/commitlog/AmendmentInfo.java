@@ -21,6 +21,10 @@ public record AmendmentInfo(
     DROP
   }
 
+  AmendmentInfo withKind(Kind otherKind) {
+    return new AmendmentInfo(amendmentId, bodyHash, otherKind, user, reason);
+  }
+
   public void write(ByteWriter output) {
     output.writeString(amendmentId);
     output.writeByteArray(bodyHash.asBytes());

@@ -3,7 +3,9 @@ package io.docfed.commitlog;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A committed entry of the log. */
 public sealed interface Commit {
@@ -16,8 +18,76 @@ public sealed interface Commit {
     return position().number();
   }
 
+  /** Returns the changed documents of a {@link DocumentChanges} commit, and none of any other. */
+  default List<Amendment> amendments() {
+    return List.of();
+  }
+
+  /** A commit that lists its row changes. All of them become visible at its number. */
+  sealed interface DocumentChanges extends Commit {
+    /** Returns one element for each document that changes at the reader's shard or id range. */
+    @Override
+    List<Amendment> amendments();
+
+    /** Returns whether iterating over the changes of any document reads from the log. */
+    default boolean isChunked() {
+      return amendments().stream().anyMatch(Amendment::isChunked);
+    }
+  }
+
+  /** A user's changes to one or more documents. */
+  record Transaction(LogPosition position, Instant time, List<Amendment> amendments)
+      implements DocumentChanges {}
+
+  /** The changes that a live source's owner has committed, up to streamPosition. */
+  record Capture(
+      LogPosition position,
+      Instant time,
+      String sourceName,
+      StreamPosition streamPosition,
+      List<Amendment> amendments)
+      implements DocumentChanges {}
+
   /**
-   * A change to one document.
+   * Bulk-loaded segments that become visible. Copies of the ids in idBounds are incomplete after
+   * it.
+   */
+  record Import(
+      LogPosition position,
+      Instant time,
+      String importId,
+      Map<String, byte[]> manifestsByShard,
+      IdRange idBounds)
+      implements Commit {}
+
+  /**
+   * Rows that a shard's database holds without a commit become part of its state. Copies of the ids
+   * in idBounds are invalid after it.
+   *
+   * @param manifest describes the rows to the shard's replicas
+   */
+  record Baseline(
+      LogPosition position,
+      Instant time,
+      String baselineId,
+      String shardName,
+      byte[] manifest,
+      IdRange idBounds)
+      implements Commit {}
+
+  /**
+   * Changes no data, and invalidates the writes that read an older snapshot.
+   *
+   * @param shardNames the shards whose writes it invalidates, or empty for all
+   */
+  record Fence(LogPosition position, Instant time, Set<String> shardNames) implements Commit {}
+
+  /** A version of the cluster definition. It invalidates every write that read an older one. */
+  record DefinitionChange(LogPosition position, Instant time, long version, byte[] definition)
+      implements Commit {}
+
+  /**
+   * One document's part of a {@link DocumentChanges} commit.
    *
    * @param changes with {@code _version} filled in. A large amendment has several elements for one
    *     shard, which iteration reads from the log one at a time: it blocks, and may throw
@@ -33,31 +103,14 @@ public sealed interface Commit {
       AmendmentInfo info,
       Iterable<ShardChange> changes,
       long uploadId,
-      long inlineByteCount)
-      implements Commit {
+      long inlineByteCount) {
+    public long getNumber() {
+      return position.number();
+    }
+
     /** Returns whether iterating over changes reads from the log. */
     public boolean isChunked() {
       return uploadId != 0;
-    }
-  }
-
-  /**
-   * Bulk-loaded segments that become visible. Copies of the ids in idBounds are incomplete after
-   * it.
-   */
-  record Import(
-      LogPosition position,
-      Instant time,
-      String importId,
-      Map<String, byte[]> manifestsByShard,
-      IdRange idBounds)
-      implements Commit {
-    /** The prefix of the importId of each {@linkplain CommitLog#commitFence fence}. */
-    public static final String FENCE_ID_PREFIX = "fence-";
-
-    /** Returns whether this is a fence, which changes no shard and no id. */
-    public boolean isFence() {
-      return importId.startsWith(FENCE_ID_PREFIX);
     }
   }
 }

@@ -10,14 +10,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The total order of amendments and imports. Commits are numbered 1, 2, 3, ..., with a gap at each
- * restore, and a snapshot is a commit number. Thread-safe.
+ * The total order of all {@linkplain Commit changes}. Commits are numbered 1, 2, 3, ..., with a gap
+ * at each restore, and a snapshot is a commit number. Thread-safe.
  *
  * <p>Methods block, and retry through leader changes. They throw a {@link DocfedException} with
  * COMMIT_LOG_UNAVAILABLE if no quorum answers within a few seconds, and with TIMEOUT if the
@@ -72,7 +73,7 @@ public interface CommitLog extends AutoCloseable {
    */
   CommitPage readCommits(@Nullable String shardName, LogPosition after, Deadline deadline);
 
-  /** Like {@link #readCommits}, for the whole commits that may change an id in the range. */
+  /** Like {@link #readCommits}, for the changes to the ids in the range, at all shards. */
   CommitPage readRangeCommits(IdRange range, LogPosition after, Deadline deadline);
 
   /** Stores one chunk of a large amendment. It stays invisible until a commit refers to it. */
@@ -94,6 +95,45 @@ public interface CommitLog extends AutoCloseable {
 
   /** Commits all amendments of the batch under consecutive numbers, or none, now or later. */
   Decision commitAmendments(AmendmentBatch batch, Deadline deadline);
+
+  /** Commits changes to several documents under one number, or none of them, now or later. */
+  Decision commitTransaction(TransactionRequest request, Deadline deadline);
+
+  /**
+   * Commits an owner's changes, whatever was amended. Returns Conflict unless the source's position
+   * is {@link CaptureRequest#from} and the log holds every chunk. A repeated copy of the last
+   * accepted request is a Duplicate. The decision has the source's last commit number.
+   */
+  Decision commitCapture(CaptureRequest request, Deadline deadline);
+
+  /** Returns a state that may be outdated, in which case the next capture is a Conflict. */
+  CaptureState readCaptureState(String sourceName, Deadline deadline);
+
+  /**
+   * Commits version {@code expectedVersion + 1} of the cluster definition, or returns Conflict if
+   * expectedVersion is not the current one. It is also a {@linkplain #commitFence fence}.
+   *
+   * @param shardNames the shards that receive the commit. It becomes their last commit
+   */
+  Decision commitDefinition(
+      long expectedVersion, byte[] definition, Set<String> shardNames, Deadline deadline);
+
+  /** Returns a version of the definition, or null if it had not committed before the call. */
+  Commit.@Nullable DefinitionChange readDefinition(long version, Deadline deadline);
+
+  /**
+   * Commits a {@link Commit.Baseline}, and returns its number. Idempotent for one baselineId. It is
+   * also a {@linkplain #commitFence fence}. The parameters and errors are as in {@link
+   * #commitImport}, and a checkedSnapshot of {@link Long#MAX_VALUE} conflicts with nothing.
+   */
+  long commitBaseline(
+      String baselineId,
+      long checkedSnapshot,
+      String shardName,
+      byte[] manifest,
+      IdRange idBounds,
+      Predicate<DocumentId> isAdded,
+      Deadline deadline);
 
   /**
    * Commits an import and returns its commit number. Idempotent for one importId.
@@ -174,7 +214,13 @@ public interface CommitLog extends AutoCloseable {
    */
   long commitFence(Deadline deadline);
 
-  /** Returns the commit of amendmentId, or null if it had not committed before the call. */
+  /** Like {@link #commitFence}, but rejects only the older amendments that change the shard. */
+  long commitShardFence(String shardName, Deadline deadline);
+
+  /**
+   * Returns the first document of the transaction amendmentId, or null if it had not committed
+   * before the call.
+   */
   Commit.@Nullable Amendment findAmendment(String amendmentId, Deadline deadline);
 
   /**

@@ -12,4 +12,9 @@ import java.util.List;
  * @param headNumber the last commit that the answering node knew
  */
 public record CommitPage(
-    List<Commit> commits, LogPosition position, long horizon, long headNumber) {}
+    List<Commit> commits, LogPosition position, long horizon, long headNumber) {
+  /** Returns the changed documents of all commits, in order. */
+  public List<Commit.Amendment> listAmendments() {
+    return commits.stream().flatMap(commit -> commit.amendments().stream()).toList();
+  }
+}

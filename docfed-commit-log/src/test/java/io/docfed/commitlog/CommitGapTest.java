@@ -3,6 +3,7 @@ package io.docfed.commitlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.commitlog.protocol.Command;
+import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.commitlog.state.LogStateMachine;
@@ -26,8 +27,10 @@ class CommitGapTest {
         machine.apply(
             index,
             new EntryTime(0, Instant.parse(year + "-01-01T00:00:00Z").toEpochMilli(), headNumber),
-            new Command.Import(
-                "import-" + index, headNumber, Map.of("east", new byte[0]), IdRange.ALL));
+            new Command.CommitBulkChange(
+                headNumber,
+                new CommitRecord.Import(
+                    "import-" + index, Map.of("east", new byte[0]), IdRange.ALL)));
     numbers.add(((Decision.Accepted) decision).firstNumber());
   }
 
@@ -45,7 +48,12 @@ class CommitGapTest {
     restored.openCommitGap();
     EntryTime time = new EntryTime(0, 1000, 0);
     var _ = restored.apply(1, time, new Command.AssignLogId(logId));
-    var _ = restored.apply(2, time, new Command.Import("import", 0, Map.of(), IdRange.ALL));
+    var _ =
+        restored.apply(
+            2,
+            time,
+            new Command.CommitBulkChange(
+                0, new CommitRecord.Import("import", Map.of(), IdRange.ALL)));
     return restored.getArchive().getLastCommit(null);
   }
 

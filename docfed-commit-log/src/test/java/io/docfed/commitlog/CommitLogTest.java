@@ -209,7 +209,7 @@ class CommitLogTest {
     advanceClock(Duration.ofHours(1));
 
     Commit commit = log.readCommits("west", LogPosition.START, NO_DEADLINE).commits().getFirst();
-    assertThat(((Commit.Amendment) commit).changes())
+    assertThat(commit.amendments().getFirst().changes())
         .map(change -> change.change().rows().getFirst().after())
         .containsExactly(Row.of(1L, "for west"));
     AmendmentBatch.Member late = createMember("late", AmendmentInfo.Kind.CREATE, 0, unused);
@@ -244,7 +244,7 @@ class CommitLogTest {
     assertThat(commitImport("load", 6)).isEqualTo(2);
     assertThat(commitImport("load", 6)).isEqualTo(2);
     assertThatThrownBy(() -> commitImport("second", 7)).hasMessageContaining("another import");
-    assertThat(commit(createBatch(beforeImport, "a", 6, "east")))
+    assertThat(commit(createBatch(beforeImport, "a", 6, "west")))
         .isEqualTo(new Decision.Conflict());
     assertThat(log.readSnapshot(NO_DEADLINE).lastCommitByShard()).containsExactly(0, 2);
   }

@@ -163,7 +163,8 @@ public final class BackupCommand implements Callable<Integer> {
     for (LogPosition position = head.position(); position.number() < endNumber; ) {
       CommitPage page = log.readCommits(null, position, Deadline.after(LOG_TIMEOUT));
       if (page.commits().stream()
-          .anyMatch(commit -> commit instanceof Commit.Import imported && !imported.isFence())) {
+          .anyMatch(
+              commit -> commit instanceof Commit.Import || commit instanceof Commit.Baseline)) {
         throw new CommandException("an import committed during the backup; run the backup again");
       }
       position = page.position();

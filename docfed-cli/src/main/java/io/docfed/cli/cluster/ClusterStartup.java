@@ -156,7 +156,9 @@ public final class ClusterStartup implements AutoCloseable {
     for (LogPosition position = LogPosition.START; position.number() < head; ) {
       CommitPage page = log.readCommits(null, position, deadline);
       for (Commit commit : page.commits()) {
-        if (!(commit instanceof Commit.Import empty && empty.manifestsByShard().isEmpty())) {
+        if (!(commit instanceof Commit.Fence
+            || commit instanceof Commit.DefinitionChange
+            || (commit instanceof Commit.Import empty && empty.manifestsByShard().isEmpty()))) {
           return false;
         }
       }

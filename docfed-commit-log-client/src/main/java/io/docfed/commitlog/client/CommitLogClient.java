@@ -2,10 +2,11 @@ package io.docfed.commitlog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.CaptureRequest;
+import io.docfed.commitlog.CaptureState;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
@@ -16,6 +17,7 @@ import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.TransactionRequest;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Query;
@@ -23,22 +25,17 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
-import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.io.ByteReader;
-import io.docfed.model.schema.Schema;
-import io.docfed.model.value.Row;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -59,6 +56,7 @@ final class CommitLogClient implements CommitLog {
   private final Lock metadataLock = new ReentrantLock();
   private final HeadTracker tracker;
   private final LogConnection connection;
+  private final CommitDecoder decoder;
   private volatile MetadataSnapshot metadata = new MetadataSnapshot(0, Map.of());
   private volatile @Nullable Consumer<Map<String, byte[]>> metadataCheck;
   private volatile long checkedMetadataVersion;
@@ -66,6 +64,7 @@ final class CommitLogClient implements CommitLog {
   CommitLogClient(HeadTracker tracker, LogConnection connection) {
     this.tracker = tracker;
     this.connection = connection;
+    decoder = new CommitDecoder(connection);
   }
 
   @Override
@@ -162,7 +161,7 @@ final class CommitLogClient implements CommitLog {
       throw new LogDivergedException(after, page.headNumber());
     }
     return new CommitPage(
-        page.records().stream().map(this::toCommit).toList(),
+        page.records().stream().map(decoder::decodeRecord).toList(),
         page.end(),
         page.horizon(),
         page.headNumber());
@@ -190,6 +189,64 @@ final class CommitLogClient implements CommitLog {
   }
 
   @Override
+  public Decision commitTransaction(TransactionRequest request, Deadline deadline) {
+    return connection.propose(new Command.Transact(request), deadline);
+  }
+
+  @Override
+  public Decision commitCapture(CaptureRequest request, Deadline deadline) {
+    return connection.propose(new Command.Capture(request), deadline);
+  }
+
+  @Override
+  public CaptureState readCaptureState(String sourceName, Deadline deadline) {
+    return connection.query(
+        new Query.CaptureStateOf(sourceName), readHead(deadline).snapshot().number(), deadline);
+  }
+
+  @Override
+  public Decision commitDefinition(
+      long expectedVersion, byte[] definition, Set<String> shardNames, Deadline deadline) {
+    return connection.propose(
+        new Command.ChangeDefinition(
+            new CommitRecord.DefinitionChange(
+                expectedVersion + 1,
+                UUID.randomUUID().getLeastSignificantBits(),
+                definition,
+                shardNames)),
+        deadline);
+  }
+
+  @Override
+  public Commit.@Nullable DefinitionChange readDefinition(long version, Deadline deadline) {
+    List<CommitRecord> records =
+        connection.query(
+            new Query.Definition(version),
+            connection.readHead(deadline).snapshot().number(),
+            deadline);
+    return records.isEmpty()
+        ? null
+        : (Commit.DefinitionChange) decoder.decodeRecord(records.getFirst());
+  }
+
+  @Override
+  public long commitBaseline(
+      String baselineId,
+      long checkedSnapshot,
+      String shardName,
+      byte[] manifest,
+      IdRange idBounds,
+      Predicate<DocumentId> isAdded,
+      Deadline deadline) {
+    return commitBulkChange(
+        new CommitRecord.Baseline(baselineId, shardName, manifest, idBounds),
+        checkedSnapshot,
+        isAdded,
+        _ -> {},
+        deadline);
+  }
+
+  @Override
   public long commitImport(
       String importId,
       long checkedSnapshot,
@@ -198,9 +255,24 @@ final class CommitLogClient implements CommitLog {
       Predicate<DocumentId> isImported,
       Consumer<Map<String, byte[]>> checkMetadata,
       Deadline deadline) {
+    return commitBulkChange(
+        new CommitRecord.Import(importId, manifestsByShard, idBounds),
+        checkedSnapshot,
+        isImported,
+        checkMetadata,
+        deadline);
+  }
+
+  /** After a conflict, checks the later commits against the change and proposes it again. */
+  private long commitBulkChange(
+      CommitRecord.BulkChange change,
+      long checkedSnapshot,
+      Predicate<DocumentId> isImported,
+      Consumer<Map<String, byte[]>> checkMetadata,
+      Deadline deadline) {
     LogPosition checked = LogPosition.createUnverified(checkedSnapshot);
     while (true) {
-      Command command = new Command.Import(importId, checked.number(), manifestsByShard, idBounds);
+      Command command = new Command.CommitBulkChange(checked.number(), change);
       Decision decision = connection.propose(command, deadline);
       if (decision instanceof Decision.Accepted(long number)) {
         return number;
@@ -209,20 +281,28 @@ final class CommitLogClient implements CommitLog {
         return duplicate.number();
       }
       if (decision instanceof Decision.Aborted) {
-        throw createAbandonedError(importId);
+        throw createAbandonedError(change.id());
       }
       boolean hasFence = false;
       CommitPage page;
       do {
         page = readCommits(null, checked, deadline);
         for (Commit commit : page.commits()) {
-          if (commit instanceof Commit.Import other && other.importId().equals(importId)) {
-            return other.getNumber();
-          }
-          if (commit instanceof Commit.Import other && other.isFence()) {
-            hasFence = true;
-          } else {
-            checkCompatibleWithImport(commit, isImported);
+          switch (commit) {
+            case Commit.Import other when other.importId().equals(change.id()) -> {
+              return other.getNumber();
+            }
+            case Commit.Baseline other when other.baselineId().equals(change.id()) -> {
+              return other.getNumber();
+            }
+            case Commit.Import _, Commit.Baseline _ ->
+                throw new DocfedException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "another import committed during this one, or a source was attached, as snapshot "
+                        + commit.getNumber());
+            case Commit.Fence _, Commit.DefinitionChange _ -> hasFence = true;
+            case Commit.DocumentChanges changes ->
+                changes.amendments().forEach(amendment -> checkNotCreated(amendment, isImported));
           }
         }
         checked = page.position();
@@ -274,23 +354,24 @@ final class CommitLogClient implements CommitLog {
 
   @Override
   public long commitFence(Deadline deadline) {
-    // No commit follows this checkedSnapshot, so the log never rejects the fence.
-    return commitImport(
-        Commit.Import.FENCE_ID_PREFIX + UUID.randomUUID(),
-        Long.MAX_VALUE,
-        Map.of(),
-        IdRange.empty(tracker.getIdentityType()),
-        _ -> false,
-        deadline);
+    return commitFence(Set.of(), deadline);
   }
 
-  private static void checkCompatibleWithImport(Commit commit, Predicate<DocumentId> isImported) {
-    if (!(commit instanceof Commit.Amendment amendment)) {
-      throw new DocfedException(
-          ErrorCode.VERSION_CONFLICT,
-          "another import committed during this one, or a source was attached, as snapshot "
-              + commit.getNumber());
-    }
+  private long commitFence(Set<String> shardNames, Deadline deadline) {
+    CommitRecord.Fence fence =
+        new CommitRecord.Fence(
+            UUID.randomUUID().toString(), shardNames, IdRange.empty(tracker.getIdentityType()));
+    // No commit follows this checkedSnapshot, so the log never rejects the fence.
+    return commitBulkChange(fence, Long.MAX_VALUE, _ -> false, _ -> {}, deadline);
+  }
+
+  @Override
+  public long commitShardFence(String shardName, Deadline deadline) {
+    return commitFence(Set.of(shardName), deadline);
+  }
+
+  private static void checkNotCreated(
+      Commit.Amendment amendment, Predicate<DocumentId> isImported) {
     if (amendment.info().kind() == AmendmentInfo.Kind.CREATE
         && isImported.test(amendment.documentId())) {
       throw new DocfedException(
@@ -308,7 +389,7 @@ final class CommitLogClient implements CommitLog {
       String amendmentId, long minimumNumber, Deadline deadline) {
     List<CommitRecord> records =
         connection.query(new Query.AmendmentById(amendmentId), minimumNumber, deadline);
-    return records.isEmpty() ? null : (Commit.Amendment) toCommit(records.getFirst());
+    return records.isEmpty() ? null : decoder.decodeFirstAmendment(records.getFirst());
   }
 
   @Override
@@ -328,7 +409,7 @@ final class CommitLogClient implements CommitLog {
       DocumentId id, long beforeNumber, int limit, Deadline deadline) {
     Query.History query = new Query.History(id, Math.max(beforeNumber, 0), limit);
     return connection.query(query, readHead(deadline).snapshot().number(), deadline).stream()
-        .map(record -> (Commit.Amendment) toCommit(record))
+        .map(decoder::decodeFirstAmendment)
         .toList();
   }
 
@@ -404,61 +485,9 @@ final class CommitLogClient implements CommitLog {
     return true;
   }
 
-  private Commit toCommit(CommitRecord record) {
-    Instant time = Instant.ofEpochMilli(record.wallMillis());
-    long number = record.position().number();
-    return switch (record.body()) {
-      case CommitRecord.Import body ->
-          new Commit.Import(
-              record.position(), time, body.importId(), body.manifestsByShard(), body.idBounds());
-      case CommitRecord.Amendment body ->
-          new Commit.Amendment(
-              record.position(),
-              time,
-              body.documentId(),
-              body.info(),
-              Iterables.transform(body.parts(), part -> loadChange(part, number)),
-              ChangePart.findUploadId(body.parts()),
-              body.parts().stream()
-                  .mapToLong(
-                      part -> part instanceof ChangePart.Inline inline ? inline.bytes().length : 0)
-                  .sum());
-    };
-  }
-
   @Override
   public DocumentChange readChange(ChangePart part, Deadline deadline) {
-    return readChange(part, 0, deadline);
-  }
-
-  private DocumentChange readChange(ChangePart part, long minimumNumber, Deadline deadline) {
-    byte[] bytes =
-        part instanceof ChangePart.Inline inline
-            ? inline.bytes()
-            : connection.query(new Query.ChunkContent(part), minimumNumber, deadline);
-    return DocumentChange.read(new ByteReader(bytes));
-  }
-
-  private ShardChange loadChange(ChangePart part, long number) {
-    DocumentChange change = readChange(part, number, Deadline.createUnlimited());
-    List<RowChange> rows = new ArrayList<>(change.rows());
-    rows.replaceAll(
-        row ->
-            row.fragmentIndex() != Schema.HEADER_INDEX
-                ? row
-                : new RowChange(
-                    Schema.HEADER_INDEX,
-                    assignVersion(row.before(), number - 1),
-                    assignVersion(row.after(), number)));
-    return new ShardChange(part.shardName(), new DocumentChange(change.id(), rows));
-  }
-
-  private static @Nullable Row assignVersion(@Nullable Row header, long version) {
-    return header != null
-            && header.get(Schema.VERSION_FIELD) instanceof Long stored
-            && stored == ShardChange.UNASSIGNED_VERSION
-        ? header.with(Schema.VERSION_FIELD, version)
-        : header;
+    return decoder.readChange(part, 0, deadline);
   }
 
   @Override

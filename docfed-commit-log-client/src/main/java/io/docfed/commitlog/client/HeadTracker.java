@@ -32,7 +32,8 @@ final class HeadTracker {
     identityType = federation.getSchema().identityType();
     shardIndexes =
         federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::index));
-    head = new LogHead(new Snapshot(0, new long[shardIndexes.size()]), LogPosition.START, 0, 0, 0);
+    head =
+        new LogHead(new Snapshot(0, new long[shardIndexes.size()]), LogPosition.START, 0, 0, 0, 0);
   }
 
   DataType getIdentityType() {
@@ -64,7 +65,8 @@ final class HeadTracker {
             update.position(),
             update.horizon(),
             update.epoch(),
-            update.metadataVersion());
+            update.metadataVersion(),
+            update.definitionVersion());
     head = next;
     return next;
   }

@@ -2,10 +2,14 @@ package io.docfed.commitlog.protocol;
 
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.CaptureRequest;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.ImportChunkId;
+import io.docfed.commitlog.StreamPosition;
+import io.docfed.commitlog.TransactionRequest;
+import io.docfed.commitlog.migration.UntypedImports;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
@@ -22,10 +26,18 @@ public sealed interface Command {
   /** Stores a chunk for a later {@link Amend}. */
   record Upload(ChangePart.Chunk chunk, byte[] bytes) implements Command {}
 
-  /** Commits an import, unless a document was created or imported after checkedSnapshot. */
-  record Import(
-      String importId, long checkedSnapshot, Map<String, byte[]> manifestsByShard, IdRange idBounds)
+  /** Commits changes to several documents. */
+  record Transact(TransactionRequest request) implements Command {}
+
+  /** Commits an owner's changes, unless the source's stream position is not the expected one. */
+  record Capture(CaptureRequest request) implements Command {}
+
+  /** Commits the change, unless a create or another bulk change follows checkedSnapshot. */
+  record CommitBulkChange(long checkedSnapshot, CommitRecord.BulkChange change)
       implements Command {}
+
+  /** Commits a version of the definition, unless the previous version is not the current one. */
+  record ChangeDefinition(CommitRecord.DefinitionChange change) implements Command {}
 
   /** Raises the epoch of an amendment id that has not committed. */
   record Abort(String amendmentId) implements Command {}
@@ -68,18 +80,28 @@ public sealed interface Command {
         chunk.write(output);
         output.writeByteArray(bytes);
       }
-      case Import(
-              String importId,
-              long checkedSnapshot,
-              Map<String, byte[]> manifests,
-              IdRange idBounds) -> {
-        output.writeByte(idBounds.isAll() ? 2 : 6);
-        output.writeString(importId);
+      case CommitBulkChange(long checkedSnapshot, CommitRecord.BulkChange change) -> {
+        output.writeByte(11);
         output.writeVarLong(checkedSnapshot);
-        Codecs.writeMap(output, manifests, ByteWriter::writeByteArray);
-        if (!idBounds.isAll()) {
-          idBounds.write(output);
-        }
+        change.write(output);
+      }
+      case ChangeDefinition(CommitRecord.DefinitionChange change) -> {
+        output.writeByte(12);
+        change.write(output);
+      }
+      case Transact(TransactionRequest request) -> {
+        output.writeByte(13);
+        output.writeVarLong(request.readSnapshot());
+        output.writeVarLong(request.epoch());
+        DocumentWrite.writeList(output, request.writes());
+      }
+      case Capture(CaptureRequest request) -> {
+        output.writeByte(14);
+        output.writeString(request.sourceName());
+        output.writeSignedVarLong(request.captureId());
+        request.from().write(output);
+        request.to().write(output);
+        DocumentWrite.writeList(output, request.writes());
       }
       case Abort(String amendmentId) -> {
         output.writeByte(3);
@@ -133,12 +155,7 @@ public sealed interface Command {
         }
         yield new Upload(chunk, input.readByteArray());
       }
-      case 2, 6 ->
-          new Import(
-              input.readString(),
-              input.readVarLong(),
-              Codecs.readMap(input, ByteReader::readByteArray),
-              tag == 2 ? IdRange.ALL : IdRange.read(input));
+      case 2, 6 -> UntypedImports.readCommand(input, /* hasIdBounds= */ tag == 6);
       case 3 -> new Abort(input.readString());
       case 4 -> new PutMetadata(input.readString(), readValue(input).orElse(null));
       case 5 ->
@@ -148,8 +165,35 @@ public sealed interface Command {
       case 8 -> new UploadImport(ImportChunkId.read(input), input.readByteArray());
       case 9 -> new AbandonImport(input.readString());
       case 10 -> new DiscardChunks(Codecs.readList(input, ChangePart::read));
+      case 11 ->
+          new CommitBulkChange(input.readVarLong(), readBody(input, CommitRecord.BulkChange.class));
+      case 12 -> new ChangeDefinition(readBody(input, CommitRecord.DefinitionChange.class));
+      case 13 ->
+          new Transact(
+              new TransactionRequest(
+                  input.readVarLong(), input.readVarLong(), DocumentWrite.readList(input)));
+      case 14 ->
+          new Capture(
+              new CaptureRequest(
+                  input.readString(),
+                  input.readSignedVarLong(),
+                  StreamPosition.read(input),
+                  StreamPosition.read(input),
+                  DocumentWrite.readList(input)));
       default -> throw new IllegalArgumentException("unknown command tag " + tag);
     };
+  }
+
+  private static <B> B readBody(ByteReader input, Class<B> expectedType) {
+    CommitRecord.Body body = CommitRecord.readBody(input);
+    if (!expectedType.isInstance(body)) {
+      throw new IllegalArgumentException(
+          "expected a "
+              + expectedType.getSimpleName()
+              + ", got a "
+              + body.getClass().getSimpleName());
+    }
+    return expectedType.cast(body);
   }
 
   private static void writeValue(ByteWriter output, Optional<byte[]> value) {

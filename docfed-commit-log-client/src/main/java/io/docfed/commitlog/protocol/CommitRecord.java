@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.StreamPosition;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
@@ -14,76 +17,246 @@ import io.docfed.model.io.Codecs;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** A commit as it is archived and sent to followers. */
+/**
+ * A commit as it is archived and sent to followers. Its body starts with a tag byte. The checksums
+ * chain the encoded records, so the encoding under an existing tag never changes.
+ */
 public record CommitRecord(LogPosition position, long wallMillis, Body body) {
+  private static final int ONE_DOCUMENT_TAG = 0;
+  private static final int UNTYPED_IMPORT_TAG = 1;
+  private static final int TRANSACTION_TAG = 2;
+  private static final int IMPORT_TAG = 3;
+  private static final int FENCE_TAG = 4;
+  private static final int BASELINE_TAG = 5;
+  private static final int DEFINITION_CHANGE_TAG = 6;
+  private static final int CAPTURE_TAG = 7;
+
   /** What the commit did. */
   public sealed interface Body {
+    /** Returns the shards whose followers receive the commit. */
     Set<String> getShardNames();
 
     /** Returns a range that contains every changed id. */
     IdRange idBounds();
 
     /** Returns the body without the data of other shards. */
-    Body selectShard(String shardName);
+    default Body selectShard(String shardName) {
+      return this;
+    }
+
+    /** Returns the body without the row changes of ids outside the range. */
+    default Body selectRange(IdRange range) {
+      return this;
+    }
 
     void write(ByteWriter output);
   }
 
-  /** One amendment. Its header rows still hold {@link ShardChange#UNASSIGNED_VERSION}. */
-  public record Amendment(DocumentId documentId, AmendmentInfo info, List<ChangePart> parts)
-      implements Body {
+  /** Row changes. Their header rows still hold {@link ShardChange#UNASSIGNED_VERSION}. */
+  public sealed interface DocumentChanges extends Body {
+    List<DocumentWrite> writes();
+
+    DocumentChanges withWrites(List<DocumentWrite> writes);
+
     @Override
-    public Set<String> getShardNames() {
-      return parts.stream().map(ChangePart::shardName).collect(Collectors.toSet());
+    default Set<String> getShardNames() {
+      return writes().stream()
+          .flatMap(write -> write.parts().stream())
+          .map(ChangePart::shardName)
+          .collect(Collectors.toSet());
     }
 
     @Override
-    public IdRange idBounds() {
-      return IdRange.closed(documentId, documentId);
+    default IdRange idBounds() {
+      return writes().stream()
+          .map(write -> IdRange.closed(write.documentId(), write.documentId()))
+          .reduce(IdRange::span)
+          .orElseThrow();
     }
 
     @Override
-    public Body selectShard(String shardName) {
-      return new Amendment(
-          documentId,
-          info,
-          parts.stream().filter(part -> part.shardName().equals(shardName)).toList());
+    default Body selectShard(String shardName) {
+      return withWrites(
+          writes().stream()
+              .map(write -> write.selectShard(shardName))
+              .filter(write -> !write.parts().isEmpty())
+              .toList());
+    }
+
+    @Override
+    default Body selectRange(IdRange range) {
+      return range.isAll()
+          ? this
+          : withWrites(
+              writes().stream().filter(write -> range.contains(write.documentId())).toList());
+    }
+  }
+
+  /** See {@link io.docfed.commitlog.Commit.Transaction}. */
+  public record Transaction(List<DocumentWrite> writes) implements DocumentChanges {
+    @Override
+    public Transaction withWrites(List<DocumentWrite> selected) {
+      return new Transaction(selected);
     }
 
     @Override
     public void write(ByteWriter output) {
-      output.writeBoolean(false);
-      documentId.write(output);
-      info.write(output);
-      Codecs.writeList(output, parts, ChangePart::write);
+      if (writes.size() == 1) {
+        output.writeByte(ONE_DOCUMENT_TAG);
+        writes.getFirst().documentId().write(output);
+        writes.getFirst().info().write(output);
+        Codecs.writeList(output, writes.getFirst().parts(), ChangePart::write);
+      } else {
+        output.writeByte(TRANSACTION_TAG);
+        DocumentWrite.writeList(output, writes);
+      }
     }
   }
 
-  /** One import. */
-  public record Import(String importId, Map<String, byte[]> manifestsByShard, IdRange idBounds)
-      implements Body {
+  /** See {@link io.docfed.commitlog.Commit.Capture}. */
+  public record Capture(
+      String sourceName, StreamPosition streamPosition, List<DocumentWrite> writes)
+      implements DocumentChanges {
+    @Override
+    public Capture withWrites(List<DocumentWrite> selected) {
+      return new Capture(sourceName, streamPosition, selected);
+    }
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(CAPTURE_TAG);
+      output.writeString(sourceName);
+      streamPosition.write(output);
+      DocumentWrite.writeList(output, writes);
+    }
+  }
+
+  /** A change whose rows are outside the record. It commits at most once for each id. */
+  public sealed interface BulkChange extends Body {
+    String id();
+  }
+
+  /** See {@link io.docfed.commitlog.Commit.Import}. */
+  public record Import(String id, Map<String, byte[]> manifestsByShard, IdRange idBounds)
+      implements BulkChange {
     @Override
     public Set<String> getShardNames() {
       return manifestsByShard.keySet();
     }
 
     @Override
-    public Body selectShard(String shardName) {
+    public Import selectShard(String shardName) {
       return new Import(
-          importId, Map.of(shardName, requireNonNull(manifestsByShard.get(shardName))), idBounds);
+          id, Map.of(shardName, requireNonNull(manifestsByShard.get(shardName))), idBounds);
     }
 
     @Override
     public void write(ByteWriter output) {
-      output.writeBoolean(true);
-      output.writeString(importId);
+      output.writeByte(IMPORT_TAG);
+      output.writeString(id);
       Codecs.writeMap(output, manifestsByShard, ByteWriter::writeByteArray);
-      // Records of release 0.1.0 have no bounds, and must keep their checksums.
-      if (!idBounds.isAll()) {
-        idBounds.write(output);
+      idBounds.write(output);
+    }
+  }
+
+  /** See {@link io.docfed.commitlog.Commit.Baseline}. */
+  public record Baseline(String id, String shardName, byte[] manifest, IdRange idBounds)
+      implements BulkChange {
+    @Override
+    public Set<String> getShardNames() {
+      return Set.of(shardName);
+    }
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(BASELINE_TAG);
+      output.writeString(id);
+      output.writeString(shardName);
+      output.writeByteArray(manifest);
+      idBounds.write(output);
+    }
+  }
+
+  /** See {@link io.docfed.commitlog.Commit.Fence}. Its idBounds are empty. */
+  public record Fence(String id, Set<String> fencedShardNames, IdRange idBounds)
+      implements BulkChange {
+    @Override
+    public Set<String> getShardNames() {
+      return Set.of();
+    }
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(FENCE_TAG);
+      output.writeString(id);
+      writeNames(output, fencedShardNames);
+      idBounds.write(output);
+    }
+  }
+
+  /**
+   * An import, a fence or a baseline of formats 1 and 2, which only its id tells apart: see {@link
+   * io.docfed.commitlog.migration.UntypedImports}.
+   */
+  public record UntypedImport(Import content) implements BulkChange {
+    @Override
+    public String id() {
+      return content.id();
+    }
+
+    @Override
+    public Set<String> getShardNames() {
+      return content.getShardNames();
+    }
+
+    @Override
+    public IdRange idBounds() {
+      return content.idBounds();
+    }
+
+    @Override
+    public Body selectShard(String shardName) {
+      return new UntypedImport(content.selectShard(shardName));
+    }
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(UNTYPED_IMPORT_TAG);
+      output.writeString(id());
+      Codecs.writeMap(output, content.manifestsByShard(), ByteWriter::writeByteArray);
+      if (!idBounds().isAll()) {
+        idBounds().write(output);
       }
+    }
+  }
+
+  /**
+   * See {@link io.docfed.commitlog.Commit.DefinitionChange}.
+   *
+   * @param changeId random, so that a repeated copy of an accepted command is recognized
+   */
+  public record DefinitionChange(
+      long version, long changeId, byte[] definition, Set<String> shardNames) implements Body {
+    @Override
+    public Set<String> getShardNames() {
+      return shardNames;
+    }
+
+    @Override
+    public IdRange idBounds() {
+      return IdRange.ALL;
+    }
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(DEFINITION_CHANGE_TAG);
+      output.writeVarLong(version);
+      output.writeSignedVarLong(changeId);
+      output.writeByteArray(definition);
+      writeNames(output, shardNames);
     }
   }
 
@@ -108,17 +281,56 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
 
   public static CommitRecord decode(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);
-    return new CommitRecord(
-        LogPosition.read(input),
-        input.readVarLong(),
-        input.readBoolean()
-            ? new Import(
-                input.readString(),
-                Codecs.readMap(input, ByteReader::readByteArray),
-                input.getRemaining() > 0 ? IdRange.read(input) : IdRange.ALL)
-            : new Amendment(
-                DocumentId.read(input),
-                AmendmentInfo.read(input),
-                Codecs.readList(input, ChangePart::read)));
+    return new CommitRecord(LogPosition.read(input), input.readVarLong(), readBody(input));
+  }
+
+  /** Reads what {@link Body#write} wrote, which must be the end of the input. */
+  static Body readBody(ByteReader input) {
+    int tag = input.readByte();
+    return switch (tag) {
+      case ONE_DOCUMENT_TAG ->
+          new Transaction(
+              List.of(
+                  new DocumentWrite(
+                      DocumentId.read(input),
+                      AmendmentInfo.read(input),
+                      Codecs.readList(input, ChangePart::read))));
+      case UNTYPED_IMPORT_TAG ->
+          new UntypedImport(
+              new Import(
+                  input.readString(),
+                  Codecs.readMap(input, ByteReader::readByteArray),
+                  input.getRemaining() > 0 ? IdRange.read(input) : IdRange.ALL));
+      case TRANSACTION_TAG -> new Transaction(DocumentWrite.readList(input));
+      case IMPORT_TAG ->
+          new Import(
+              input.readString(),
+              Codecs.readMap(input, ByteReader::readByteArray),
+              IdRange.read(input));
+      case FENCE_TAG -> new Fence(input.readString(), readNames(input), IdRange.read(input));
+      case BASELINE_TAG ->
+          new Baseline(
+              input.readString(), input.readString(), input.readByteArray(), IdRange.read(input));
+      case DEFINITION_CHANGE_TAG ->
+          new DefinitionChange(
+              input.readVarLong(),
+              input.readSignedVarLong(),
+              input.readByteArray(),
+              readNames(input));
+      case CAPTURE_TAG ->
+          new Capture(
+              input.readString(), StreamPosition.read(input), DocumentWrite.readList(input));
+      default -> throw new IllegalArgumentException("unknown commit tag " + tag);
+    };
+  }
+
+  /** Sorts the names, because every member must compute the same checksum. */
+  private static void writeNames(ByteWriter output, Set<String> names) {
+    Codecs.writeList(
+        output, List.copyOf(new TreeSet<>(names)), (name, writer) -> writer.writeString(name));
+  }
+
+  private static Set<String> readNames(ByteReader input) {
+    return Set.copyOf(Codecs.readList(input, ByteReader::readString));
   }
 }

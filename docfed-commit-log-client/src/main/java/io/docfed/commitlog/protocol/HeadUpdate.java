@@ -21,6 +21,7 @@ public record HeadUpdate(
     long horizon,
     long epoch,
     long metadataVersion,
+    long definitionVersion,
     Map<String, Long> changedShards,
     List<IdRange> changedIds) {
   void write(ByteWriter output) {
@@ -29,6 +30,7 @@ public record HeadUpdate(
     output.writeVarLong(horizon);
     output.writeVarLong(epoch);
     output.writeVarLong(metadataVersion);
+    output.writeVarLong(definitionVersion);
     Codecs.writeMap(output, changedShards, ByteWriter::writeVarLong);
     Codecs.writeList(output, changedIds, IdRange::write);
   }
@@ -40,7 +42,8 @@ public record HeadUpdate(
         input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),
+        input.readVarLong(),
         Codecs.readMap(input, ByteReader::readVarLong),
-        input.getRemaining() > 0 ? Codecs.readList(input, IdRange::read) : List.of());
+        Codecs.readList(input, IdRange::read));
   }
 }

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.protocol;
 
+import io.docfed.commitlog.CaptureState;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
@@ -51,6 +52,8 @@ public sealed interface Query<R> {
       case 7 -> new ImportChunk(ImportChunkId.read(input));
       case 20 -> new DocumentVersions(IdList.read(input), input.readVarLong());
       case 16 -> new Commits(null, IdRange.read(input), LogPosition.read(input));
+      case 22 -> new Definition(input.readVarLong());
+      case 23 -> new CaptureStateOf(input.readString());
       default -> throw new IllegalArgumentException("unknown query tag " + tag);
     };
   }
@@ -118,7 +121,7 @@ public sealed interface Query<R> {
     }
   }
 
-  /** The record of amendmentId, or none. */
+  /** The record of amendmentId with only its first document, or none. */
   record AmendmentById(String amendmentId) implements Query<List<CommitRecord>> {
     @Override
     public void write(ByteWriter output) {
@@ -132,7 +135,35 @@ public sealed interface Query<R> {
     }
   }
 
-  /** A document's records below beforeNumber, newest first. */
+  /** The record of a version of the definition, or none. */
+  record Definition(long version) implements Query<List<CommitRecord>> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(22);
+      output.writeVarLong(version);
+    }
+
+    @Override
+    public List<CommitRecord> readAnswer(ByteReader input) {
+      return readRecords(input);
+    }
+  }
+
+  /** The state of a live source's capture. */
+  record CaptureStateOf(String sourceName) implements Query<CaptureState> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(23);
+      output.writeString(sourceName);
+    }
+
+    @Override
+    public CaptureState readAnswer(ByteReader input) {
+      return CaptureState.read(input);
+    }
+  }
+
+  /** A document's records below beforeNumber, newest first, without other documents. */
   record History(DocumentId id, long beforeNumber, int limit) implements Query<List<CommitRecord>> {
     @Override
     public void write(ByteWriter output) {

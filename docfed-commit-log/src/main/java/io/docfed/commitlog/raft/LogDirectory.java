@@ -3,18 +3,17 @@ package io.docfed.commitlog.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
+import io.docfed.storage.DataFormat;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** The marker file that says whose data a directory holds, and in which format. */
 final class LogDirectory {
-  /** Version 2 has more kinds of commands and keys, and reads version 1 as it is. */
-  private static final int FORMAT_VERSION = 2;
-
   /** Exists while {@link #deleteData} runs. */
   private static final String DELETION_MARKER = "DELETING";
 
@@ -23,7 +22,7 @@ final class LogDirectory {
   /** Marks a new directory, or checks that an existing one belongs to this member of this group. */
   static void prepare(Path directory, String nodeName, List<String> memberNames)
       throws IOException {
-    String expected = formatMarker(FORMAT_VERSION, nodeName, memberNames);
+    String expected = formatMarker(DataFormat.VERSION, nodeName, memberNames);
     if (CommitLogBackup.isPartlyRestored(directory)) {
       throw new IOException("the restore of " + directory + " was interrupted: run it again");
     }
@@ -34,7 +33,9 @@ final class LogDirectory {
     Path marker = directory.resolve("FORMAT");
     if (Files.exists(marker)) {
       String actual = new String(Files.readAllBytes(marker), UTF_8).strip();
-      if (actual.equals(formatMarker(1, nodeName, memberNames))) {
+      // Each version adds kinds of commands and keys, and reads the earlier ones as they are.
+      if (IntStream.range(1, DataFormat.VERSION)
+          .anyMatch(version -> actual.equals(formatMarker(version, nodeName, memberNames)))) {
         DurableFiles.writeString(marker, expected + "\n");
       } else if (!actual.equals(expected)) {
         throw new IOException(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import io.docfed.commitlog.CaptureState;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
@@ -12,6 +13,7 @@ import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteReader;
 import io.docfed.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -170,6 +172,17 @@ public final class Archive {
   public long findAmendment(String amendmentId) {
     long number = readNumber(Table.AMENDMENTS.createKey(amendmentId));
     return number <= state.position.number() ? number : 0;
+  }
+
+  /** Returns the commit number of a version of the definition, or 0. */
+  public long findDefinition(long version) {
+    return version > state.definitionVersion ? 0 : readNumber(Table.DEFINITIONS.createKey(version));
+  }
+
+  /** Returns the source's state as of this archive or a later one. */
+  public CaptureState readCaptureState(String sourceName) {
+    byte[] bytes = store.get(Table.CAPTURES.createKey(sourceName));
+    return bytes == null ? CaptureState.NONE : CaptureState.read(new ByteReader(bytes));
   }
 
   public byte @Nullable [] findChunk(ChangePart.Chunk chunk) {

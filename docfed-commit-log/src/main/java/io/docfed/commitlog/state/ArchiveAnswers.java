@@ -10,6 +10,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
@@ -17,7 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 
 /** Answers the reads of clients from an {@link Archive}. */
 public final class ArchiveAnswers {
@@ -51,6 +52,7 @@ public final class ArchiveAnswers {
         state.getHorizon(),
         state.getEpoch(),
         state.getMetadataVersion(),
+        state.getDefinitionVersion(),
         changedShards,
         archive.listChangedIds(
             Math.max(known.number(), state.getPosition().number() - MAX_CHANGED_ID_COUNT)));
@@ -67,14 +69,21 @@ public final class ArchiveAnswers {
       }
       case Query.ContainsPosition(LogPosition position) ->
           output.writeBoolean(archive.contains(position));
-      case Query.AmendmentById(String amendmentId) -> {
-        long number = archive.findAmendment(amendmentId);
-        writeRecords(loadRecords(archive, number == 0 ? List.of() : List.of(number), null), output);
-      }
+      case Query.AmendmentById(String amendmentId) ->
+          writeRecordIfPresent(
+              archive,
+              archive.findAmendment(amendmentId),
+              ArchiveAnswers::selectFirstDocument,
+              output);
+      case Query.Definition(long version) ->
+          writeRecordIfPresent(archive, archive.findDefinition(version), body -> body, output);
+      case Query.CaptureStateOf(String sourceName) ->
+          archive.readCaptureState(sourceName).write(output);
       case Query.History(DocumentId id, long beforeNumber, int limit) -> {
         List<Long> numbers =
             archive.listHistory(id, beforeNumber, Math.min(limit, MAX_HISTORY_RECORDS));
-        writeRecords(loadRecords(archive, numbers, null), output);
+        IdRange range = IdRange.closed(id, id);
+        writeRecords(loadRecords(archive, numbers, body -> body.selectRange(range)), output);
       }
       case Query.DocumentVersions(IdList ids, long snapshot) ->
           ids.forEach(id -> output.writeVarLong(archive.findVersion(id, snapshot)));
@@ -110,7 +119,15 @@ public final class ArchiveAnswers {
           archive.listCommits(query.shardName(), query.after().number(), MAX_PAGE_RECORDS);
       List<Long> selected =
           numbers.stream().filter(number -> archive.changesRange(number, query.range())).toList();
-      List<byte[]> records = loadRecords(archive, selected, query.shardName());
+      String shardName = query.shardName();
+      List<byte[]> records =
+          loadRecords(
+              archive,
+              selected,
+              body ->
+                  shardName == null
+                      ? body.selectRange(query.range())
+                      : body.selectShard(shardName));
       writeRecords(records, output);
       LogPosition end =
           records.size() < selected.size()
@@ -122,14 +139,23 @@ public final class ArchiveAnswers {
     }
   }
 
+  private static CommitRecord.Body selectFirstDocument(CommitRecord.Body body) {
+    CommitRecord.Transaction transaction = (CommitRecord.Transaction) body;
+    return transaction.withWrites(transaction.writes().subList(0, 1));
+  }
+
+  private static void writeRecordIfPresent(
+      Archive archive, long number, UnaryOperator<CommitRecord.Body> selector, ByteWriter output) {
+    writeRecords(loadRecords(archive, number == 0 ? List.of() : List.of(number), selector), output);
+  }
+
   private static List<byte[]> loadRecords(
-      Archive archive, List<Long> numbers, @Nullable String shardName) {
+      Archive archive, List<Long> numbers, UnaryOperator<CommitRecord.Body> selector) {
     List<byte[]> records = new ArrayList<>();
     long byteCount = 0;
     for (int i = 0; i < numbers.size() && byteCount < MAX_ANSWER_BYTES; i++) {
       CommitRecord whole = archive.readRecord(numbers.get(i));
-      CommitRecord.Body body =
-          shardName == null ? whole.body() : whole.body().selectShard(shardName);
+      CommitRecord.Body body = selector.apply(whole.body());
       byte[] bytes = new CommitRecord(whole.position(), whole.wallMillis(), body).encode();
       byteCount += bytes.length;
       records.add(bytes);

@@ -6,6 +6,7 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.storage.KeyValueStore;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,8 +19,13 @@ public final class LogState {
   LogPosition position = LogPosition.START;
   long epoch;
   long metadataVersion;
-  long lastImport;
+  long definitionVersion;
+
+  /** The last commit that lists no documents. */
+  long lastBulkChange;
+
   long lastCreate;
+  ConflictBounds conflictBounds = ConflictBounds.invalidateAll(0);
   Retention retention = Retention.INITIAL;
   CommitGaps gaps = CommitGaps.NONE;
   LogIdentity identity = new LogIdentity(0, 0);
@@ -50,6 +56,10 @@ public final class LogState {
     return metadataVersion;
   }
 
+  public long getDefinitionVersion() {
+    return definitionVersion;
+  }
+
   public long getHorizon() {
     return retention.expired().number();
   }
@@ -75,8 +85,10 @@ public final class LogState {
     copy.position = position;
     copy.epoch = epoch;
     copy.metadataVersion = metadataVersion;
-    copy.lastImport = lastImport;
+    copy.lastBulkChange = lastBulkChange;
     copy.lastCreate = lastCreate;
+    copy.definitionVersion = definitionVersion;
+    copy.conflictBounds = conflictBounds;
     copy.retention = retention;
     copy.gaps = gaps;
     copy.identity = identity;
@@ -84,14 +96,14 @@ public final class LogState {
     return copy;
   }
 
-  /** Writes everything but the identity and the shards' last commits, which have their own keys. */
+  /** Writes the fields that have no {@link Table} of their own. */
   void write(ByteWriter output) {
     output.writeVarLong(appliedIndex);
     output.writeVarLong(logMillis);
     position.write(output);
     output.writeVarLong(epoch);
     output.writeVarLong(metadataVersion);
-    output.writeVarLong(lastImport);
+    output.writeVarLong(lastBulkChange);
     output.writeVarLong(lastCreate);
     retention.write(output);
     gaps.write(output);
@@ -107,7 +119,7 @@ public final class LogState {
       state.position = LogPosition.read(input);
       state.epoch = input.readVarLong();
       state.metadataVersion = input.readVarLong();
-      state.lastImport = input.readVarLong();
+      state.lastBulkChange = input.readVarLong();
       state.lastCreate = input.readVarLong();
       state.retention = Retention.read(input);
       state.gaps = CommitGaps.read(input);
@@ -118,6 +130,16 @@ public final class LogState {
         identity == null
             ? new LogIdentity(0, state.gaps.getLastStart())
             : LogIdentity.read(new ByteReader(identity));
+    byte[] bounds = store.get(Table.CONFLICT_BOUNDS.getStartKey());
+    // Before format 3, each bulk change invalidated every write.
+    state.conflictBounds =
+        bounds == null
+            ? ConflictBounds.invalidateAll(state.lastBulkChange)
+            : ConflictBounds.read(new ByteReader(bounds));
+    List<byte[]> lastDefinition =
+        store.scanKeys(Table.DEFINITIONS.getStartKey(), Table.DEFINITIONS.getEndKey(), true, 1);
+    state.definitionVersion =
+        lastDefinition.isEmpty() ? 0 : Table.getFirstNumber(lastDefinition.getFirst());
     Archive archive = new Archive(store, state);
     state.lastCommitByShard = archive.readTable(Table.SHARD_HEADS, Longs::fromByteArray);
     return state;

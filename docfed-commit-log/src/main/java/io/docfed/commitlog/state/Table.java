@@ -28,7 +28,13 @@ enum Table {
   DOCUMENT_HEADS('v'),
   /** Amendment id to commit number. */
   AMENDMENTS('a'),
-  /** Import id to commit number. */
+  /** The {@link ConflictBounds}. */
+  CONFLICT_BOUNDS('B'),
+  /** Version of the cluster definition to commit number. */
+  DEFINITIONS('n'),
+  /** Source name to its {@link io.docfed.commitlog.CaptureState}. */
+  CAPTURES('c'),
+  /** The id of an import, a baseline or a fence to its commit number. */
   IMPORTS('i'),
   /** Import id, shard name and index to a chunk of the import's documents. */
   IMPORT_CHUNKS('f'),

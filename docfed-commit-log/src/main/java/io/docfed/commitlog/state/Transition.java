@@ -6,10 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.CaptureRequest;
+import io.docfed.commitlog.CaptureState;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.ImportChunkId;
+import io.docfed.commitlog.TransactionRequest;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.DocumentId;
@@ -21,7 +25,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,10 +62,14 @@ final class Transition {
       case Command.UploadImport(ImportChunkId id, byte[] bytes) ->
           imports.storeChunk(id, bytes, state.logMillis);
       case Command.AbandonImport(String importId) -> imports.abandonImport(importId);
-      case Command.Amend(AmendmentBatch batch) -> commitAmendments(batch);
+      case Command.Amend(AmendmentBatch batch) -> commitTransactions(batch.listTransactions());
+      case Command.Transact(TransactionRequest request) -> commitTransactions(List.of(request));
+      case Command.Capture(CaptureRequest request) -> commitCapture(request);
+      case Command.ChangeDefinition(CommitRecord.DefinitionChange change) ->
+          commitDefinition(change);
       case Command.Upload upload -> storeChunk(upload);
       case Command.DiscardChunks(List<ChangePart> chunks) -> discardChunks(chunks);
-      case Command.Import request -> commitImport(request);
+      case Command.CommitBulkChange request -> commitBulkChange(request);
       case Command.Abort(String amendmentId) -> abortAmendment(amendmentId);
       case Command.PutMetadata entry -> putMetadata(entry);
       case Command.UpdateMetadata update -> updateMetadata(update);
@@ -73,7 +80,7 @@ final class Transition {
   private static String getImportId(Command command) {
     return switch (command) {
       case Command.UploadImport upload -> upload.id().importId();
-      case Command.Import request -> request.importId();
+      case Command.CommitBulkChange request -> request.change().id();
       default -> "";
     };
   }
@@ -117,38 +124,45 @@ final class Transition {
     }
   }
 
-  private Decision commitAmendments(AmendmentBatch batch) {
-    Decision rejection = findRejection(batch);
+  /** Commits all requests under consecutive numbers. Each was computed on its predecessor. */
+  private Decision commitTransactions(List<TransactionRequest> requests) {
+    Decision rejection = findRejection(requests);
     if (rejection != null) {
       return rejection;
     }
-    DocumentId id = batch.documentId();
-    for (AmendmentBatch.Member member : batch.members()) {
-      long number = appendRecord(new CommitRecord.Amendment(id, member.info(), member.parts()));
-      putNumber(Table.AMENDMENTS.createKey(member.info().amendmentId()), number);
+    for (TransactionRequest request : requests) {
+      long number = appendChanges(new CommitRecord.Transaction(request.writes()));
+      putNumber(Table.AMENDMENTS.createKey(request.getAmendmentId()), number);
+    }
+    return new Decision.Accepted(state.position.number() - requests.size() + 1);
+  }
+
+  private long appendChanges(CommitRecord.DocumentChanges changes) {
+    long number = appendRecord(changes);
+    for (DocumentWrite write : changes.writes()) {
+      DocumentId id = write.documentId();
       put(Table.appendNumber(Table.DOCUMENT_COMMITS.createKey(id), number), EMPTY);
-      if (member.info().kind() == AmendmentInfo.Kind.CREATE) {
+      putNumber(Table.DOCUMENT_HEADS.createKey(id), number);
+      if (write.info().kind() == AmendmentInfo.Kind.CREATE) {
         state.lastCreate = number;
       }
-      listChunks(member).forEach(chunk -> put(Table.UPLOADS.createKey(chunk), UPLOAD_COMMITTED));
+      write.listChunks().forEach(chunk -> put(Table.UPLOADS.createKey(chunk), UPLOAD_COMMITTED));
     }
-    putNumber(Table.DOCUMENT_HEADS.createKey(id), state.position.number());
-    return new Decision.Accepted(state.position.number() - batch.members().size() + 1);
+    return number;
   }
 
   /** Duplicates come first: the copy of an accepted command must never be reported as a refusal. */
-  private @Nullable Decision findRejection(AmendmentBatch batch) {
-    List<AmendmentBatch.Member> members = batch.members();
-    for (int i = 0; i < members.size(); i++) {
-      long number = archive.findAmendment(members.get(i).info().amendmentId());
+  private @Nullable Decision findRejection(List<TransactionRequest> requests) {
+    for (int i = 0; i < requests.size(); i++) {
+      long number = archive.findAmendment(requests.get(i).getAmendmentId());
       if (number != 0) {
         return new Decision.Duplicate(i, number);
       }
     }
     Set<String> amendmentIds = new HashSet<>();
-    for (int i = 0; i < members.size(); i++) {
-      String amendmentId = members.get(i).info().amendmentId();
-      long epoch = members.get(i).epoch();
+    for (int i = 0; i < requests.size(); i++) {
+      String amendmentId = requests.get(i).getAmendmentId();
+      long epoch = requests.get(i).epoch();
       if (!amendmentIds.add(amendmentId)
           || epoch < state.retention.expired().epoch()
           || (epoch < state.epoch
@@ -156,25 +170,66 @@ final class Transition {
         return new Decision.Aborted(i);
       }
     }
-    long readSnapshot = batch.readSnapshot();
-    boolean isCurrent =
-        readSnapshot >= Math.max(state.getHorizon(), state.lastImport)
-            && readSnapshot <= state.position.number()
-            && readSnapshot
-                >= archive.readNumber(Table.DOCUMENT_HEADS.createKey(batch.documentId()))
-            && members.stream().flatMap(Transition::listChunks).allMatch(this::isUploaded);
-    return isCurrent ? null : new Decision.Conflict();
+    return requests.stream().allMatch(this::isCurrent) ? null : new Decision.Conflict();
+  }
+
+  private boolean isCurrent(TransactionRequest request) {
+    long readSnapshot = request.readSnapshot();
+    return readSnapshot >= state.getHorizon()
+        && readSnapshot <= state.position.number()
+        && request.writes().stream().allMatch(write -> readSnapshot >= findMinSnapshot(write))
+        && hasAllChunks(request.writes());
+  }
+
+  /** Returns the last commit that the write must have seen. */
+  private long findMinSnapshot(DocumentWrite write) {
+    return Math.max(
+        state.conflictBounds.getMinSnapshot(write),
+        archive.readNumber(Table.DOCUMENT_HEADS.createKey(write.documentId())));
+  }
+
+  private Decision commitCapture(CaptureRequest request) {
+    CaptureState current = archive.readCaptureState(request.sourceName());
+    if (current.captureId() == request.captureId() && current.position().equals(request.to())) {
+      return new Decision.Duplicate(0, current.lastCommit());
+    }
+    if (!current.position().equals(request.from()) || !hasAllChunks(request.writes())) {
+      return new Decision.Conflict();
+    }
+    long lastCommit =
+        request.writes().isEmpty()
+            ? current.lastCommit()
+            : appendChanges(
+                new CommitRecord.Capture(request.sourceName(), request.to(), request.writes()));
+    put(
+        Table.CAPTURES.createKey(request.sourceName()),
+        Codecs.encode(new CaptureState(request.to(), request.captureId(), lastCommit)::write));
+    return new Decision.Accepted(lastCommit);
+  }
+
+  private Decision commitDefinition(CommitRecord.DefinitionChange change) {
+    long existing = archive.findDefinition(change.version());
+    if (existing != 0
+        && archive.readRecord(existing).body() instanceof CommitRecord.DefinitionChange other
+        && other.changeId() == change.changeId()) {
+      return new Decision.Duplicate(0, existing);
+    }
+    if (change.version() != state.definitionVersion + 1) {
+      return new Decision.Conflict();
+    }
+    long number = appendBulkChange(change);
+    state.definitionVersion = change.version();
+    putNumber(Table.DEFINITIONS.createKey(change.version()), number);
+    return new Decision.Accepted(number);
+  }
+
+  private boolean hasAllChunks(List<DocumentWrite> documents) {
+    return documents.stream().flatMap(DocumentWrite::listChunks).allMatch(this::isUploaded);
   }
 
   private boolean isUploaded(ChangePart.Chunk chunk) {
     return chunk.readSnapshot() >= state.getHorizon()
         && store.get(Table.UPLOADS.createKey(chunk)) != null;
-  }
-
-  private static Stream<ChangePart.Chunk> listChunks(AmendmentBatch.Member member) {
-    return member.parts().stream()
-        .filter(ChangePart.Chunk.class::isInstance)
-        .map(ChangePart.Chunk.class::cast);
   }
 
   private Decision storeChunk(Command.Upload upload) {
@@ -207,25 +262,30 @@ final class Transition {
     }
   }
 
-  private Decision commitImport(Command.Import request) {
-    byte[] key = Table.IMPORTS.createKey(request.importId());
-    long number = archive.readNumber(key);
-    if (number != 0) {
-      return new Decision.Duplicate(0, number);
+  private Decision commitBulkChange(Command.CommitBulkChange request) {
+    String id = request.change().id();
+    byte[] key = Table.IMPORTS.createKey(id);
+    long existing = archive.readNumber(key);
+    if (existing != 0) {
+      return new Decision.Duplicate(0, existing);
     }
-    if (imports.isAbandoned(request.importId())) {
+    if (imports.isAbandoned(id)) {
       return new Decision.Aborted(0);
     }
-    if (request.checkedSnapshot() < Math.max(state.lastImport, state.lastCreate)) {
+    if (request.checkedSnapshot() < Math.max(state.lastBulkChange, state.lastCreate)) {
       return new Decision.Conflict();
     }
-    state.lastImport =
-        appendRecord(
-            new CommitRecord.Import(
-                request.importId(), request.manifestsByShard(), request.idBounds()));
-    putNumber(key, state.lastImport);
-    imports.endUpload(request.importId());
-    return new Decision.Accepted(state.lastImport);
+    long number = appendBulkChange(request.change());
+    putNumber(key, number);
+    imports.endUpload(id);
+    return new Decision.Accepted(number);
+  }
+
+  private long appendBulkChange(CommitRecord.Body body) {
+    state.lastBulkChange = appendRecord(body);
+    state.conflictBounds = state.conflictBounds.addCommit(state.lastBulkChange, body);
+    put(Table.CONFLICT_BOUNDS.getStartKey(), Codecs.encode(state.conflictBounds::write));
+    return state.lastBulkChange;
   }
 
   private Decision abortAmendment(String amendmentId) {

@@ -480,7 +480,7 @@ class CommitLogNodeTest {
 
   private List<String> listAmendmentIds() {
     return log.readCommits(null, LogPosition.START, createDeadline()).commits().stream()
-        .map(commit -> ((Commit.Amendment) commit).info().amendmentId())
+        .map(commit -> commit.amendments().getFirst().info().amendmentId())
         .toList();
   }
 }

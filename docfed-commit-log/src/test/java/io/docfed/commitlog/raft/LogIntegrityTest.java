@@ -5,7 +5,6 @@ import static io.docfed.commitlog.raft.TestLogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.CommitRecord;
@@ -381,7 +380,11 @@ class LogIntegrityTest {
       return archive.listCommits(null, 0, 100).stream()
           .map(
               number ->
-                  ((CommitRecord.Amendment) archive.readRecord(number).body()).info().amendmentId())
+                  ((CommitRecord.Transaction) archive.readRecord(number).body())
+                      .writes()
+                      .getFirst()
+                      .info()
+                      .amendmentId())
           .toList();
     }
   }
@@ -470,7 +473,7 @@ class LogIntegrityTest {
 
   private List<String> listAmendmentIds() {
     return log.readCommits(null, LogPosition.START, NO_DEADLINE).commits().stream()
-        .map(commit -> ((Commit.Amendment) commit).info().amendmentId())
+        .map(commit -> commit.amendments().getFirst().info().amendmentId())
         .toList();
   }
 }

@@ -2,6 +2,7 @@ package io.docfed.commitlog.simulation;
 
 import com.google.errorprone.annotations.FormatMethod;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.state.Archive;
@@ -16,8 +17,8 @@ import java.util.Set;
 /** The invariants, checked as the simulation runs against the first version of each commit. */
 final class InvariantChecker {
   private record ObservedCommit(CommitRecord record, long time) {
-    CommitRecord.Amendment getAmendment() {
-      return (CommitRecord.Amendment) record.body();
+    DocumentWrite getAmendment() {
+      return ((CommitRecord.Transaction) record.body()).writes().getFirst();
     }
   }
 

@@ -3,6 +3,7 @@ package io.docfed.commitlog.simulation;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.HeadUpdate;
@@ -78,7 +79,7 @@ final class SimulatedSource extends SimulatedEnvironment.Host {
     }
     InvariantChecker.require(page.end() != null, "the log diverged from a source at %s", after);
     for (CommitRecord record : page.records()) {
-      CommitRecord.Amendment amendment = (CommitRecord.Amendment) record.body();
+      DocumentWrite amendment = ((CommitRecord.Transaction) record.body()).writes().getFirst();
       byte[] bytes = ((ChangePart.Inline) Iterables.getOnlyElement(amendment.parts())).bytes();
       long documentId = (Long) amendment.documentId().getStoredValue();
       versions.add(new Version(record.position().number(), documentId, Longs.fromByteArray(bytes)));

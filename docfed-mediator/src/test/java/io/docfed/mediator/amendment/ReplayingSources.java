@@ -139,7 +139,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   private void applyCommits(long snapshot) {
     while (position.number() < snapshot) {
       CommitPage page = log.readCommits(null, position, Deadline.createUnlimited());
-      page.commits().forEach(commit -> applyCommit((Commit.Amendment) commit));
+      page.listAmendments().forEach(this::applyCommit);
       position = page.position();
     }
   }

@@ -39,7 +39,7 @@ public final class ReservationRegistry {
         INVALIDATION_PREFIX + shard.getName(),
         UUID.randomUUID().toString().getBytes(UTF_8),
         deadline);
-    return log.commitFence(deadline);
+    return log.commitShardFence(shard.getName(), deadline);
   }
 
   /** Returns an id that changes with each {@link #invalidateReservations} of the shard. */

@@ -132,7 +132,7 @@ public final class SourceNode implements AutoCloseable {
             polls);
     subqueries = new SubqueryService(federation.getSchema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);
-    ruleMonitor = new RuleMonitor(log, state, storage);
+    ruleMonitor = new RuleMonitor(shard.getName(), log, state, storage);
     prepares = new PrepareService(shard, log, state, storage);
     monitor =
         new ProgressMonitor(

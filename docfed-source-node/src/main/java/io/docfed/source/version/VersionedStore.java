@@ -218,24 +218,29 @@ public final class VersionedStore {
     }
   }
 
-  /** Applies several commits of one change each, by ascending commit number, in one store write. */
+  /**
+   * Applies several commits, each with at most one change for a document, by ascending commit
+   * number, in one store write.
+   */
   public synchronized void applyBatch(
-      SortedMap<Long, DocumentChange> changesByNumber, JournalUpdate update) {
+      SortedMap<Long, List<DocumentChange>> changesByNumber, JournalUpdate update) {
     long firstNumber = changesByNumber.firstKey();
     checkArgument(
         firstNumber > position, "commit %s is not above position %s", firstNumber, position);
     Map<String, byte[]> puts = new HashMap<>(update.puts());
     List<Revision> revisions = new ArrayList<>();
+    List<DocumentChange> allChanges = new ArrayList<>();
     changesByNumber.forEach(
-        (number, change) ->
+        (number, changes) -> {
+          for (int partIndex = 0; partIndex < changes.size(); partIndex++) {
+            DocumentChange change = changes.get(partIndex);
             revisions.add(
-                history.addRevision(number, 0, getImportPosition(change.id()), change, puts)));
-    write(
-        changesByNumber.lastKey(),
-        List.copyOf(changesByNumber.values()),
-        null,
-        puts,
-        update.deletes());
+                history.addRevision(
+                    number, partIndex, getImportPosition(change.id()), change, puts));
+          }
+          allChanges.addAll(changes);
+        });
+    write(changesByNumber.lastKey(), allChanges, null, puts, update.deletes());
     revisions.forEach(revision -> revision.written = true);
   }
 

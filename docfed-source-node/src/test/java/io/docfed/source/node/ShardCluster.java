@@ -12,8 +12,10 @@ import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.TransactionRequest;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -195,6 +197,31 @@ public final class ShardCluster implements AutoCloseable {
       commitParts(
           head, change, List.of(ChangePart.encode(new ShardChange(shard.getName(), change))));
     }
+  }
+
+  /** Commits changes to several documents at once. If isChunked, they are uploaded before. */
+  void commitTransaction(int documentCount, boolean isChunked) {
+    LogHead head = log.readHead(Deadline.createUnlimited());
+    AmendmentInfo info =
+        new AmendmentInfo(
+            "t" + random.nextLong(), HashCode.fromInt(0), AmendmentInfo.Kind.UPDATE, "test", null);
+    List<DocumentWrite> writes = new ArrayList<>();
+    for (int index : random.ints(0, Orders.ID_COUNT).distinct().limit(documentCount).toArray()) {
+      DocumentId id = DocumentId.of(index);
+      DocumentChange change = orders.drawChange(id, expected.findDocument(id));
+      writes.add(
+          new DocumentWrite(
+              id,
+              info,
+              isChunked
+                  ? uploadChange(head, change)
+                  : List.of(ChangePart.encode(new ShardChange(shard.getName(), change)))));
+      expected.write(new StoreWrite(0, List.of(change), null, Map.of(), List.of(), false));
+    }
+    TransactionRequest request =
+        new TransactionRequest(head.snapshot().number(), head.epoch(), writes);
+    assertThat(log.commitTransaction(request, Deadline.createUnlimited()))
+        .isInstanceOf(Decision.Accepted.class);
   }
 
   /** Uploads the change in chunks of 100 rows, as a mediator does with a large amendment. */

@@ -127,6 +127,21 @@ class SourceNodeTest {
   }
 
   @Test
+  void appliesTransactionsOfSeveralDocumentsAlsoAfterARestart() throws Exception {
+    startCluster(1);
+    for (int i = 0; i < 30; i++) {
+      cluster.commitTransaction(2 + i % 7, i % 3 == 0);
+      cluster.assertServesExpectedData();
+    }
+    cluster.nodes[0].close();
+    for (int i = 0; i < 30; i++) {
+      cluster.commitTransaction(2 + i % 7, i % 5 == 0);
+    }
+    restartAndAwait(0);
+    cluster.assertServesExpectedData();
+  }
+
+  @Test
   void intentsOfRefusedAmendmentsExpireAlthoughNothingCommits() throws Exception {
     startCluster(1);
     LogHead head = cluster.log.readHead(Deadline.createUnlimited());

@@ -73,13 +73,20 @@ class VersionedStoreTest {
     MemoryStore expected = store.copy();
     VersionedStore expectedVersions = new VersionedStore(SOURCE, expected, false);
     int[] ids = random.ints(2, 0, Orders.ID_COUNT).toArray();
-    SortedMap<Long, DocumentChange> changesByNumber = new TreeMap<>();
+    SortedMap<Long, List<DocumentChange>> changesByNumber = new TreeMap<>();
     for (int remaining = random.nextInt(1, 6); remaining > 0; remaining--) {
       long number = statesBySnapshot.size();
-      DocumentId id = DocumentId.of(ids[random.nextInt(ids.length)]);
-      DocumentChange change = orders.drawChange(id, expected.findDocument(id));
-      changesByNumber.put(number, change);
-      expectedVersions.apply(number, List.of(change));
+      List<DocumentChange> changes =
+          random
+              .ints(2, 0, ids.length)
+              .mapToObj(index -> DocumentId.of(ids[index]))
+              .distinct()
+              .toList()
+              .stream()
+              .map(id -> orders.drawChange(id, expected.findDocument(id)))
+              .toList();
+      changesByNumber.put(number, changes);
+      expectedVersions.apply(number, changes);
       statesBySnapshot.add(expected.copy());
     }
     versions.applyBatch(changesByNumber, JournalUpdate.NONE);

@@ -60,7 +60,7 @@ abstract class ReleaseCompatibilityTest {
     // The release must refuse a log that may now hold commands that it does not know.
     assertThat(cluster.getDataDirectory().resolve("nodes/commit-log-1/data/FORMAT"))
         .content()
-        .startsWith("commit-log format 2,");
+        .startsWith("commit-log format 3,");
     assertAnalystAnswer(expected, Files.readString(cluster.resolvePath("alice.token")));
     // The older snapshot is computed from the before-images that the release stored.
     JsonNode older = getAllOrders(fixture.readAnswers("backup-answers.json"));

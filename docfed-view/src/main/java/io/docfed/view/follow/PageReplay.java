@@ -58,15 +58,13 @@ final class PageReplay {
     Map<SliceWriter, List<DocumentUpdate>> updates = new HashMap<>();
     for (Commit commit : page.commits()) {
       switch (commit) {
-        case Commit.Import imported ->
-            listAffected(receivers, imported.idBounds(), commit)
-                .forEach(
-                    writer ->
-                        writer
-                            .getSlice()
-                            .discard(
-                                "commit " + commit.getNumber() + " imported ids in its range"));
-        case Commit.Amendment amendment -> collectUpdates(receivers, amendment, updates);
+        case Commit.Import imported -> discardSlices(receivers, imported.idBounds(), commit);
+        case Commit.Baseline baseline -> discardSlices(receivers, baseline.idBounds(), commit);
+        case Commit.DocumentChanges changes ->
+            changes
+                .amendments()
+                .forEach(amendment -> collectUpdates(receivers, amendment, updates));
+        case Commit.Fence _, Commit.DefinitionChange _ -> {}
       }
     }
     for (SliceWriter writer : receivers) {
@@ -78,13 +76,22 @@ final class PageReplay {
     return page;
   }
 
+  private static void discardSlices(List<SliceWriter> writers, IdRange ids, Commit commit) {
+    for (SliceWriter writer : listAffected(writers, ids, commit.getNumber())) {
+      writer.getSlice().discard("commit " + commit.getNumber() + " imported ids in its range");
+    }
+  }
+
   private void collectUpdates(
       List<SliceWriter> writers,
       Commit.Amendment commit,
       Map<SliceWriter, List<DocumentUpdate>> updates) {
     List<DocumentUpdate> collected = new ArrayList<>();
     for (SliceWriter writer :
-        listAffected(writers, IdRange.closed(commit.documentId(), commit.documentId()), commit)) {
+        listAffected(
+            writers,
+            IdRange.closed(commit.documentId(), commit.documentId()),
+            commit.getNumber())) {
       collected.add(new DocumentUpdate(writer.getSlice().getView(), commit));
       updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(collected.getLast());
     }
@@ -111,11 +118,11 @@ final class PageReplay {
   }
 
   private static List<SliceWriter> listAffected(
-      List<SliceWriter> writers, IdRange ids, Commit commit) {
+      List<SliceWriter> writers, IdRange ids, long commitNumber) {
     return writers.stream()
         .filter(
             writer ->
-                writer.getSlice().getState().position().number() < commit.getNumber()
+                writer.getSlice().getState().position().number() < commitNumber
                     && IdRanges.overlap(writer.getSlice().getRange(), ids))
         .toList();
   }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,7 @@ final class SliceWriter {
   /** The commit at which each document may have left the filter, oldest first. */
   private final Map<DocumentId, Long> evictionCandidates = new LinkedHashMap<>();
 
-  private final SortedMap<Long, DocumentChange> batch = new TreeMap<>();
+  private final SortedMap<Long, List<DocumentChange>> batch = new TreeMap<>();
   private final Map<DocumentId, Row> batchHeaders = new HashMap<>();
   private final List<SliceState.Gap> batchGaps = new ArrayList<>();
 
@@ -82,44 +83,67 @@ final class SliceWriter {
     if (end.number() <= position.number()) {
       return;
     }
-    for (DocumentUpdate update : updates) {
-      applyUpdate(update, position);
-      position = update.getPosition();
+    Map<LogPosition, List<DocumentUpdate>> updatesByCommit =
+        updates.stream()
+            .collect(
+                Collectors.groupingBy(
+                    DocumentUpdate::getPosition, LinkedHashMap::new, Collectors.toList()));
+    for (List<DocumentUpdate> commitUpdates : updatesByCommit.values()) {
+      applyCommit(commitUpdates, position);
+      position = commitUpdates.getFirst().getPosition();
     }
     flushBatch(end);
   }
 
-  private void applyUpdate(DocumentUpdate update, LogPosition previous) {
+  /** Applies the updates of one commit as one version, so that no search sees only some. */
+  private void applyCommit(List<DocumentUpdate> updates, LogPosition previous) {
+    LogPosition position = updates.getFirst().getPosition();
+    long number = position.number();
+    List<DocumentChange> changes = new ArrayList<>();
+    List<SliceState.Gap> gaps = new ArrayList<>();
+    List<DocumentId> deletedIds = new ArrayList<>();
+    for (DocumentUpdate update : updates) {
+      DocumentId id = update.getId();
+      if (lastCommitsByGap.replace(id, number) != null) {
+        continue;
+      }
+      Row header = batchHeaders.containsKey(id) ? batchHeaders.get(id) : readHeader(id);
+      if (update.isLarge() || update.isOutsideView()) {
+        if (update.isLarge()) {
+          gaps.add(openGap(id, number));
+        }
+        if (header != null) {
+          deletedIds.add(id);
+        }
+      } else if (header != null
+          || (update.isCreation() && creationListsAllRows && update.mayEnterView())) {
+        changes.add(computeChange(update, header));
+      } else if (update.mayEnterView() || (update.isCreation() && !creationListsAllRows)) {
+        gaps.add(openGap(id, number));
+      }
+    }
+    if (deletedIds.isEmpty()) {
+      batchGaps.addAll(gaps);
+      if (!changes.isEmpty()) {
+        batch.put(SliceState.toVersion(number), changes);
+      }
+    } else {
+      // The rows to delete are read from the store, which must have the earlier commits.
+      flushBatch(previous);
+      deletedIds.forEach(id -> changes.addAll(splitChanges(id, listDeletes(id))));
+      slice.writeParts(SliceState.toVersion(number), changes, position, gaps);
+    }
+  }
+
+  private DocumentChange computeChange(DocumentUpdate update, @Nullable Row storedHeader) {
     DocumentId id = update.getId();
-    long number = update.getPosition().number();
-    if (lastCommitsByGap.replace(id, number) != null) {
-      return;
+    List<RowChange> changes = update.listChanges(storedHeader);
+    batchHeaders.put(id, requireNonNull(changes.getLast().after()));
+    if (update.mayStopMatchingFilter()) {
+      evictionCandidates.remove(id);
+      evictionCandidates.put(id, update.getPosition().number());
     }
-    Row header = batchHeaders.containsKey(id) ? batchHeaders.get(id) : readHeader(id);
-    if (update.isLarge() || update.isOutsideView()) {
-      List<SliceState.Gap> gaps = update.isLarge() ? List.of(openGap(id, number)) : List.of();
-      if (header == null) {
-        batchGaps.addAll(gaps);
-      } else {
-        flushBatch(previous);
-        slice.writeParts(
-            SliceState.toVersion(number),
-            splitChanges(id, listDeletes(id)),
-            update.getPosition(),
-            gaps);
-      }
-    } else if (header != null
-        || (update.isCreation() && creationListsAllRows && update.mayEnterView())) {
-      List<RowChange> changes = update.listChanges(header);
-      batch.put(SliceState.toVersion(number), new DocumentChange(id, changes));
-      batchHeaders.put(id, requireNonNull(changes.getLast().after()));
-      if (update.mayStopMatchingFilter()) {
-        evictionCandidates.remove(id);
-        evictionCandidates.put(id, number);
-      }
-    } else if (update.mayEnterView() || (update.isCreation() && !creationListsAllRows)) {
-      batchGaps.add(openGap(id, number));
-    }
+    return new DocumentChange(id, changes);
   }
 
   private SliceState.Gap openGap(DocumentId id, long number) {

@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -37,7 +38,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -116,8 +116,20 @@ public final class Slice implements AutoCloseable {
         POSITION_KEY, (_, value) -> positions.add(LogPosition.read(new ByteReader(value))));
     checkState(!positions.isEmpty(), "the store in %s has no log position", directory);
     List<SliceState.Gap> gaps = new ArrayList<>();
+    List<String> keysWithoutId = new ArrayList<>();
     store.scanJournal(
-        GAP_PREFIX, (_, value) -> gaps.add(SliceState.Gap.read(new ByteReader(value))));
+        GAP_PREFIX,
+        (key, value) -> {
+          gaps.add(SliceState.Gap.read(new ByteReader(value)));
+          if (!key.equals(formatKey(gaps.getLast()))) {
+            keysWithoutId.add(key);
+          }
+        });
+    // Before format 3, a gap's key had only its start.
+    if (!keysWithoutId.isEmpty()) {
+      versions.writeJournal(
+          new JournalUpdate(createUpdate(positions.getFirst(), gaps).puts(), keysWithoutId));
+    }
     gaps.sort(Comparator.comparingLong(SliceState.Gap::end));
     savedPosition = positions.getFirst();
     state = state.advance(savedPosition, versions.getPosition(), gaps);
@@ -133,11 +145,8 @@ public final class Slice implements AutoCloseable {
    */
   public void completeBuild(IdRange range, LogPosition position, List<DocumentId> gapIds)
       throws IOException {
-    // Any start up to the build's version means the same, and each gap needs its own.
     List<SliceState.Gap> gaps =
-        IntStream.range(0, gapIds.size())
-            .mapToObj(i -> new SliceState.Gap(gapIds.get(i), -1L - i, SliceState.Gap.OPEN))
-            .toList();
+        gapIds.stream().map(id -> new SliceState.Gap(id, 0, SliceState.Gap.OPEN)).toList();
     versions.attachCopy(
         SliceState.toVersion(position.number()), IMPORT_ID, createUpdate(position, gaps));
     publishState(position, gaps);
@@ -211,7 +220,9 @@ public final class Slice implements AutoCloseable {
 
   /** Applies changes by version in one atomic write, or only advances if there is nothing. */
   public void writeBatch(
-      SortedMap<Long, DocumentChange> changes, LogPosition position, List<SliceState.Gap> gaps) {
+      SortedMap<Long, List<DocumentChange>> changes,
+      LogPosition position,
+      List<SliceState.Gap> gaps) {
     if (changes.isEmpty() && gaps.isEmpty()) {
       state = state.advance(position, state.version(), gaps);
       return;
@@ -359,8 +370,11 @@ public final class Slice implements AutoCloseable {
     return new JournalUpdate(puts, List.of());
   }
 
-  /** A commit changes one document, so no two gaps have the same start. */
+  /** The gaps of one commit have the same start. */
   private static String formatKey(SliceState.Gap gap) {
-    return GAP_PREFIX + gap.start();
+    return GAP_PREFIX
+        + gap.start()
+        + "/"
+        + HexFormat.of().formatHex(Codecs.encode(gap.id()::write));
   }
 }

@@ -8,13 +8,14 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.TransactionRequest;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -49,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
@@ -160,43 +162,65 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
 
   /** Creates, replaces or, if it is null, drops the document. Shards come in a random order. */
   @CanIgnoreReturnValue
-  synchronized long amendDocument(DocumentId id, @Nullable Document document) {
+  long amendDocument(DocumentId id, @Nullable Document document) {
+    return amendDocuments(Map.of(id, Optional.ofNullable(document)));
+  }
+
+  /** Like {@link #amendDocument}, for several documents in one transaction. */
+  synchronized long amendDocuments(Map<DocumentId, Optional<Document>> documents) {
     LogHead head = log.readHead(NO_DEADLINE);
     long number = head.snapshot().number() + 1;
-    Document before = getDocuments().get(id);
-    Document after = document == null ? null : withVersion(document, number);
-    List<Source> sources = new ArrayList<>(federation.getSources());
-    Collections.shuffle(sources, random);
-    List<ChangePart> parts = new ArrayList<>();
-    for (Source source : sources) {
-      Shard shard = federation.getShard(source, id);
-      List<RowChange> changes =
-          unamendedSources.contains(source.name()) ? List.of() : listChanges(source, before, after);
-      for (List<RowChange> chunk : Lists.partition(changes, ROWS_PER_CHUNK)) {
-        ShardChange change = new ShardChange(shard.getName(), new DocumentChange(id, chunk));
-        parts.add(
-            changes.size() > ROWS_PER_CHUNK
-                ? log.uploadChunk(number - 1, change, NO_DEADLINE)
-                : ChangePart.encode(change));
-      }
-      versions
-          .get(shard.index())
-          .apply(number, changes.isEmpty() ? List.of() : List.of(new DocumentChange(id, changes)));
-    }
+    String amendmentId = UUID.randomUUID().toString();
     SortedMap<DocumentId, Document> next = new TreeMap<>(getDocuments());
-    next.compute(id, (_, _) -> after);
+    Map<Integer, List<DocumentChange>> changesByShard = new HashMap<>();
+    List<DocumentWrite> writes = new ArrayList<>();
+    for (DocumentId id : new TreeMap<>(documents).keySet()) {
+      Document before = next.get(id);
+      Document after =
+          documents.get(id).map(document -> withVersion(document, number)).orElse(null);
+      List<Source> sources = new ArrayList<>(federation.getSources());
+      Collections.shuffle(sources, random);
+      List<ChangePart> parts = new ArrayList<>();
+      for (Source source : sources) {
+        Shard shard = federation.getShard(source, id);
+        List<RowChange> changes =
+            unamendedSources.contains(source.name())
+                ? List.of()
+                : listChanges(source, before, after);
+        parts.addAll(encodeParts(shard, new DocumentChange(id, changes), number - 1));
+        List<DocumentChange> shardChanges =
+            changesByShard.computeIfAbsent(shard.index(), _ -> new ArrayList<>());
+        if (!changes.isEmpty()) {
+          shardChanges.add(new DocumentChange(id, changes));
+        }
+      }
+      next.compute(id, (_, _) -> after);
+      AmendmentInfo.Kind kind =
+          before == null
+              ? AmendmentInfo.Kind.CREATE
+              : after == null ? AmendmentInfo.Kind.DROP : AmendmentInfo.Kind.UPDATE;
+      writes.add(
+          new DocumentWrite(
+              id, new AmendmentInfo(amendmentId, HashCode.fromInt(1), kind, "test", null), parts));
+    }
+    changesByShard.forEach((index, changes) -> versions.get(index).apply(number, changes));
     documentsBySnapshot.put(number, next);
-    AmendmentInfo.Kind kind =
-        before == null
-            ? AmendmentInfo.Kind.CREATE
-            : after == null ? AmendmentInfo.Kind.DROP : AmendmentInfo.Kind.UPDATE;
-    AmendmentInfo info =
-        new AmendmentInfo(UUID.randomUUID().toString(), HashCode.fromInt(1), kind, "test", null);
-    AmendmentBatch batch =
-        new AmendmentBatch(
-            id, number - 1, List.of(new AmendmentBatch.Member(info, head.epoch(), parts)));
-    assertThat(log.commitAmendments(batch, NO_DEADLINE)).isEqualTo(new Decision.Accepted(number));
+    TransactionRequest request = new TransactionRequest(number - 1, head.epoch(), writes);
+    assertThat(log.commitTransaction(request, NO_DEADLINE))
+        .isEqualTo(new Decision.Accepted(number));
     return number;
+  }
+
+  private List<ChangePart> encodeParts(Shard shard, DocumentChange change, long readSnapshot) {
+    List<ChangePart> parts = new ArrayList<>();
+    for (List<RowChange> chunk : Lists.partition(change.rows(), ROWS_PER_CHUNK)) {
+      ShardChange part = new ShardChange(shard.getName(), new DocumentChange(change.id(), chunk));
+      parts.add(
+          change.rows().size() > ROWS_PER_CHUNK
+              ? log.uploadChunk(readSnapshot, part, NO_DEADLINE)
+              : ChangePart.encode(part));
+    }
+    return parts;
   }
 
   private List<RowChange> listChanges(

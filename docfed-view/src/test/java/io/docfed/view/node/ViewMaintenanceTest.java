@@ -16,7 +16,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +72,35 @@ class ViewMaintenanceTest extends ViewFixture {
     ViewHost restarted = startHost();
     waitUntilComplete(restarted);
     for (long snapshot = 302; snapshot <= 601; snapshot += 7) {
+      assertThat(checkRead(restarted, "all", snapshot).uncoveredRanges()).isEmpty();
+      assertThat(checkRead(restarted, "refunds", snapshot).uncoveredRanges()).isEmpty();
+    }
+  }
+
+  @Test
+  void everyReadIsExactBetweenTransactionsOfSeveralDocuments() throws IOException {
+    startSources(Orders.CONFIG);
+    importOrders(LongStream.range(0, 200));
+    ViewHost host = startHost();
+    waitUntilComplete(host);
+    long number = 0;
+    for (int step = 0; step < 150; step++) {
+      Map<DocumentId, Optional<Document>> documents = new HashMap<>();
+      for (int i = random.nextInt(2, 12); i > 0; i--) {
+        DocumentId id = DocumentId.of(random.nextInt(random.nextBoolean() ? 10 : 220));
+        boolean drops = sources.getDocuments().containsKey(id) && random.nextInt(10) == 0;
+        documents.put(
+            id, drops ? Optional.empty() : Optional.of(Orders.createRandomOrder(id, random)));
+      }
+      number = sources.amendDocuments(documents);
+      checkRead(host, random.nextBoolean() ? "all" : "refunds", number);
+    }
+    waitUntilComplete(host);
+    host.close();
+
+    ViewHost restarted = startHost();
+    waitUntilComplete(restarted);
+    for (long snapshot = 2; snapshot <= number; snapshot++) {
       assertThat(checkRead(restarted, "all", snapshot).uncoveredRanges()).isEmpty();
       assertThat(checkRead(restarted, "refunds", snapshot).uncoveredRanges()).isEmpty();
     }

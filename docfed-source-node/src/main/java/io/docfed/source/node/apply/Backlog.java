@@ -27,10 +27,10 @@ public record Backlog(long appliedCommit, LogPosition end, IdList ids) {
     IdList.Builder added = new IdList.Builder(0);
     LogPosition next = end;
     for (Commit commit : page.commits()) {
-      if (ids.size() >= MAX_ID_COUNT || !(commit instanceof Commit.Amendment amendment)) {
+      if (ids.size() >= MAX_ID_COUNT || !(commit instanceof Commit.DocumentChanges)) {
         return new Backlog(appliedCommit, next, ids.union(added.build()));
       }
-      added.add(amendment.documentId());
+      commit.amendments().forEach(amendment -> added.add(amendment.documentId()));
       next = commit.position();
     }
     return new Backlog(appliedCommit, page.position(), ids.union(added.build()));

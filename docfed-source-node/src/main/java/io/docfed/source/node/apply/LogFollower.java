@@ -1,5 +1,6 @@
 package io.docfed.source.node.apply;
 
+import com.google.common.collect.Iterables;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -22,7 +23,6 @@ import io.docfed.source.node.baseline.AdoptionPoll;
 import io.docfed.source.node.baseline.EmptyFields;
 import io.docfed.source.node.baseline.PartitionValidator;
 import io.docfed.source.node.baseline.ReplicaComparison;
-import io.docfed.source.node.baseline.RowAttachment;
 import io.docfed.source.node.definition.DefinitionFile;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.storage.ShardData;
@@ -247,7 +247,7 @@ public final class LogFollower implements Runnable, AutoCloseable {
       prefetcher.startIfLarge(pending.getFirst());
       int appliedCount = applyPrefix(isBatched ? pending : pending.subList(0, 1));
       if (appliedCount == 0) {
-        handleMissingRows((Commit.Import) pending.getFirst());
+        handleMissingRows(pending.getFirst());
         return;
       }
       position = pending.get(appliedCount - 1).position();
@@ -286,11 +286,8 @@ public final class LogFollower implements Runnable, AutoCloseable {
         ;
         page = log.readCommits(shard.getName(), page.position(), lifetime)) {
       for (Commit commit : page.commits()) {
-        if (commit instanceof Commit.Import imported
-            && !adoption.replacesImport(imported)
-            && !RowAttachment.isAttachment(imported)
-            && needsCopy(imported)) {
-          return imported.getNumber();
+        if (!adoption.precedesForcedAdoption(commit) && needsCopy(commit)) {
+          return commit.getNumber();
         }
       }
       if (page.position().number() >= page.headNumber()) {
@@ -303,19 +300,25 @@ public final class LogFollower implements Runnable, AutoCloseable {
    * A replay gives adopted values only by chance, such as from a column's default. So it is the
    * last resort, for when no replica can send them.
    */
-  private boolean needsCopy(Commit.Import commit) {
-    return AdoptionCommits.isAdoption(commit)
-        ? adoptionCommits.recordsValues(commit, lifetime) && copier.mayCopyRows(commit.getNumber())
-        : commit.manifestsByShard().getOrDefault(shard.getName(), new byte[0]).length == 0
-            && storage.call(data -> data.imports.findFinished(commit.importId()) == null);
+  private boolean needsCopy(Commit commit) {
+    return switch (commit) {
+      case Commit.Baseline baseline ->
+          AdoptionCommits.isAdoption(baseline)
+              && adoptionCommits.recordsValues(baseline, lifetime)
+              && copier.mayCopyRows(commit.getNumber());
+      case Commit.Import imported ->
+          imported.manifestsByShard().getOrDefault(shard.getName(), new byte[0]).length == 0
+              && storage.call(data -> data.imports.findFinished(imported.importId()) == null);
+      default -> false;
+    };
   }
 
-  private void handleMissingRows(Commit.Import commit) throws IOException, InterruptedException {
+  private void handleMissingRows(Commit commit) throws IOException, InterruptedException {
     if (tryForceAdoption()) {
       return;
     }
     replicaComparison.setMissingCommit(commit.getNumber());
-    if (AdoptionCommits.isAdoption(commit)) {
+    if (commit instanceof Commit.Baseline) {
       enterRecovery(adoption.describeMissingValues(commit.getNumber()));
       pause(COPY_RETRY_MILLIS);
     } else {
@@ -475,36 +478,53 @@ public final class LogFollower implements Runnable, AutoCloseable {
                   emptyFields.listFieldsAfter(commits.getFirst().getNumber())));
     }
     return switch (commits.getFirst()) {
-      case Commit.Amendment amendment when adoption.precedesForcedAdoption(amendment) -> {
-        storage.run(data -> adoption.replayAmendment(data, amendment));
+      case Commit.Transaction transaction when adoption.precedesForcedAdoption(transaction) -> {
+        storage.run(
+            data ->
+                adoption.replayAmendment(data, Iterables.getOnlyElement(transaction.amendments())));
         yield 1;
       }
-      case Commit.Amendment _ -> {
+      case Commit.DocumentChanges _ -> {
         ReplayBatch batch = ReplayBatch.collectPrefix(commits);
         storage.run(batch::applyTo);
-        yield batch.amendments().size();
+        yield batch.commits().size();
       }
       case Commit.Import committed -> storage.call(data -> tryApplyImport(data, committed)) ? 1 : 0;
+      case Commit.Baseline baseline ->
+          storage.call(data -> tryApplyBaseline(data, baseline)) ? 1 : 0;
+      case Commit.Fence _, Commit.DefinitionChange _ -> {
+        storage.run(data -> advancePosition(data, commits.getFirst()));
+        yield 1;
+      }
     };
   }
 
-  private boolean tryApplyImport(ShardData data, Commit.Import committed) {
-    boolean isReplaced =
-        adoption.replacesImport(committed) && data.versions.getPartialCommit() == 0;
-    if (AdoptionCommits.isAdoption(committed) && !isReplaced) {
+  private static void advancePosition(ShardData data, Commit commit) {
+    data.versions.apply(
+        commit.getNumber(), List.of(), ShardData.advanceTo(commit.position(), List.of()));
+  }
+
+  private boolean isReplaced(ShardData data, Commit commit) {
+    return adoption.precedesForcedAdoption(commit) && data.versions.getPartialCommit() == 0;
+  }
+
+  private boolean tryApplyBaseline(ShardData data, Commit.Baseline baseline) {
+    if (AdoptionCommits.isAdoption(baseline) && !isReplaced(data, baseline)) {
       adoption.rewriteRemappedFields(data);
-      if (!adoptionCommits.hasValues(data, committed, lifetime)) {
+      if (!adoptionCommits.hasValues(data, baseline, lifetime)) {
         return false;
       }
     }
-    if (adoptionCommits.isForcedAdoption(committed, adoption.getChangedSnapshot())) {
+    if (adoptionCommits.isForcedAdoption(baseline, adoption.getChangedSnapshot())) {
       adoptedVersions.raiseVersions(data, adoption.getChangedSnapshot(), lifetime);
     }
-    if (isReplaced
-        || AdoptionCommits.isAdoption(committed)
-        || RowAttachment.isAttachment(committed)) {
-      data.versions.apply(
-          committed.getNumber(), List.of(), ShardData.advanceTo(committed.position(), List.of()));
+    advancePosition(data, baseline);
+    return true;
+  }
+
+  private boolean tryApplyImport(ShardData data, Commit.Import committed) {
+    if (isReplaced(data, committed)) {
+      advancePosition(data, committed);
       return true;
     }
     byte[] manifest = committed.manifestsByShard().get(shard.getName());
@@ -595,7 +615,7 @@ public final class LogFollower implements Runnable, AutoCloseable {
     data.documents.expire(oldestSnapshot);
     data.imports.discardAbandoned(log);
     if (state.isReady() && (data.intents.needsFence() || data.documents.needsFence())) {
-      fenceNumber = log.commitFence(lifetime);
+      fenceNumber = log.commitShardFence(shard.getName(), lifetime);
       expiryNanos -= EXPIRY_INTERVAL_NANOS;
     }
   }

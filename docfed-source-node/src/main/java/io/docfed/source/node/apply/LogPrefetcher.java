@@ -54,7 +54,7 @@ final class LogPrefetcher {
   }
 
   static boolean isLarge(Commit commit) {
-    return !(commit instanceof Commit.Amendment amendment) || amendment.isChunked();
+    return !(commit instanceof Commit.DocumentChanges changes) || changes.isChunked();
   }
 
   private void readCommits(PendingCommits target, LogPosition start) {

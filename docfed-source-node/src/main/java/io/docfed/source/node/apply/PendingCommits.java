@@ -2,15 +2,15 @@ package io.docfed.source.node.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Streams;
+import com.google.common.collect.Table;
 import io.docfed.commitlog.Commit;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.source.node.baseline.AdoptionCommits;
-import io.docfed.source.node.baseline.RowAttachment;
 import io.docfed.source.node.read.SubqueryIds;
 import io.docfed.source.version.PendingChange;
 import io.docfed.source.version.PendingChanges;
@@ -39,7 +39,8 @@ public final class PendingCommits implements AutoCloseable {
   private final Source source;
   private final Runnable loadListener;
   private final Deque<Commit> commits = new ArrayDeque<>();
-  private final Map<Long, PendingAmendment> amendmentsByNumber = new HashMap<>();
+  private final Table<Long, DocumentId, PendingAmendment> amendmentsByNumber =
+      HashBasedTable.create();
   private final Map<Long, Long> inlineBytesByNumber = new HashMap<>();
   private long inlineBytes;
   private long appliedCommit;
@@ -85,8 +86,8 @@ public final class PendingCommits implements AutoCloseable {
   private synchronized boolean tryAdd(Commit commit, long commitBytes) {
     if (commits.size() >= MAX_COMMIT_COUNT
         || inlineBytes + commitBytes > MAX_INLINE_BYTES
-        || (commit instanceof Commit.Import imported
-            && (AdoptionCommits.isAdoption(imported) || RowAttachment.isAttachment(imported)))) {
+        || commit instanceof Commit.Baseline
+        || commit instanceof Commit.DefinitionChange) {
       return false;
     }
     if (commit.getNumber() > appliedCommit) {
@@ -98,12 +99,12 @@ public final class PendingCommits implements AutoCloseable {
   }
 
   private static long estimateInlineBytes(Commit commit) {
-    return commit instanceof Commit.Amendment amendment && !amendment.isChunked()
-        ? Streams.stream(amendment.changes())
-            .flatMap(part -> part.change().rows().stream())
-            .mapToLong(RowChange::estimateBytes)
-            .sum()
-        : 0;
+    return commit.amendments().stream()
+        .filter(amendment -> !amendment.isChunked())
+        .flatMap(amendment -> Streams.stream(amendment.changes()))
+        .flatMap(part -> part.change().rows().stream())
+        .mapToLong(RowChange::estimateBytes)
+        .sum();
   }
 
   public synchronized boolean reachesCommit(long number) {
@@ -126,7 +127,10 @@ public final class PendingCommits implements AutoCloseable {
       if (commit instanceof Commit.Import imported && imported.idBounds().contains(id)) {
         return null;
       }
-      if (commit instanceof Commit.Amendment amendment && amendment.documentId().equals(id)) {
+      for (Commit.Amendment amendment : commit.amendments()) {
+        if (!amendment.documentId().equals(id)) {
+          continue;
+        }
         if (amendment.isChunked()) {
           return null;
         }
@@ -148,10 +152,9 @@ public final class PendingCommits implements AutoCloseable {
     while (!commits.isEmpty() && commits.getFirst().getNumber() <= number) {
       long removedNumber = commits.removeFirst().getNumber();
       inlineBytes -= requireNonNull(inlineBytesByNumber.remove(removedNumber));
-      PendingAmendment amendment = amendmentsByNumber.remove(removedNumber);
-      if (amendment != null) {
-        amendment.close();
-      }
+      Map<DocumentId, PendingAmendment> removed = amendmentsByNumber.row(removedNumber);
+      removed.values().forEach(PendingAmendment::close);
+      removed.clear();
     }
   }
 
@@ -175,7 +178,10 @@ public final class PendingCommits implements AutoCloseable {
       if (commit instanceof Commit.Import imported && ids.overlapsRange(imported.idBounds())) {
         return null;
       }
-      if (commit instanceof Commit.Amendment amendment && ids.containsId(amendment.documentId())) {
+      for (Commit.Amendment amendment : commit.amendments()) {
+        if (!ids.containsId(amendment.documentId())) {
+          continue;
+        }
         amendments.add(getAmendment(amendment));
         PendingChange change = amendments.getLast().requestChange();
         List<PendingChange> changes =
@@ -196,8 +202,10 @@ public final class PendingCommits implements AutoCloseable {
   }
 
   private PendingAmendment getAmendment(Commit.Amendment commit) {
-    return amendmentsByNumber.computeIfAbsent(
-        commit.getNumber(), _ -> new PendingAmendment(source, commit, loadListener));
+    return amendmentsByNumber
+        .row(commit.getNumber())
+        .computeIfAbsent(
+            commit.documentId(), _ -> new PendingAmendment(source, commit, loadListener));
   }
 
   /** Removes all commits, and ignores those that are added later. */

@@ -73,9 +73,9 @@ final class RefusedCommits {
     String refusal =
         failure != null
                 && System.nanoTime() - failure < WRITE_INTERVAL_NANOS
-                && commit instanceof Commit.Amendment amendment
-                && !amendment.isChunked()
-            ? tryChanges(amendment)
+                && commit instanceof Commit.DocumentChanges changes
+                && !changes.isChunked()
+            ? tryChanges(changes)
             : null;
     if (refusal == null) {
       setBacklog(null);
@@ -87,9 +87,12 @@ final class RefusedCommits {
     return "it cannot apply commit %d: %s".formatted(commit.getNumber(), refusal);
   }
 
-  private @Nullable String tryChanges(Commit.Amendment amendment) {
+  private @Nullable String tryChanges(Commit.DocumentChanges commit) {
     List<DocumentChange> changes =
-        Streams.stream(amendment.changes()).map(ShardChange::change).toList();
+        commit.amendments().stream()
+            .flatMap(amendment -> Streams.stream(amendment.changes()))
+            .map(ShardChange::change)
+            .toList();
     try {
       storage.run(data -> data.store.checkChanges(changes));
       return null;

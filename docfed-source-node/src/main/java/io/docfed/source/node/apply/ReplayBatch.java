@@ -16,69 +16,81 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The amendments by which a shard's position advances in one step: consecutive small ones, which
- * share a store transaction, or a single large one, which needs a transaction for each change
- * unless {@link DocumentStaging} can commit it.
+ * The commits by which a shard's position advances in one step: consecutive small ones, which share
+ * a store transaction, or a single large one, which needs a transaction for each change unless
+ * {@link DocumentStaging} can commit it.
  *
- * @param changesByNumber empty for a large amendment
+ * @param changesByNumber empty for a large commit
  */
 public record ReplayBatch(
-    List<Commit.Amendment> amendments, SortedMap<Long, DocumentChange> changesByNumber) {
+    List<Commit.DocumentChanges> commits, SortedMap<Long, List<DocumentChange>> changesByNumber) {
   /** A batch ends with the commit that reaches this many rows. */
   private static final int MAX_ROW_COUNT = 256;
 
-  /** Returns the batch that commits begins with. Its first element must be an amendment. */
-  public static ReplayBatch collectPrefix(List<Commit> commits) {
-    List<Commit.Amendment> amendments = new ArrayList<>();
-    SortedMap<Long, DocumentChange> changes = new TreeMap<>();
+  /** Returns the batch that pending begins with. Its first element must list its changes. */
+  public static ReplayBatch collectPrefix(List<Commit> pending) {
+    List<Commit.DocumentChanges> commits = new ArrayList<>();
+    SortedMap<Long, List<DocumentChange>> changesByNumber = new TreeMap<>();
     int rowCount = 0;
-    for (Commit commit : commits) {
-      if (rowCount >= MAX_ROW_COUNT || !(commit instanceof Commit.Amendment amendment)) {
+    for (Commit commit : pending) {
+      if (rowCount >= MAX_ROW_COUNT || !(commit instanceof Commit.DocumentChanges next)) {
         break;
       }
-      DocumentChange change = decodeOnlyChange(amendment);
-      if (change == null) {
+      List<DocumentChange> changes = decodeSmallCommit(next);
+      if (changes == null) {
         break;
       }
-      amendments.add(amendment);
-      changes.put(amendment.getNumber(), change);
-      rowCount += change.rows().size();
+      commits.add(next);
+      changesByNumber.put(next.getNumber(), changes);
+      rowCount += changes.stream().mapToInt(change -> change.rows().size()).sum();
     }
-    if (amendments.isEmpty()) {
-      amendments.add((Commit.Amendment) commits.getFirst());
+    if (commits.isEmpty()) {
+      commits.add((Commit.DocumentChanges) pending.getFirst());
     }
-    return new ReplayBatch(amendments, changes);
+    return new ReplayBatch(commits, changesByNumber);
   }
 
-  /** Returns null unless the amendment consists of one inline change. */
-  private static @Nullable DocumentChange decodeOnlyChange(Commit.Amendment amendment) {
-    Iterator<ShardChange> changes = amendment.changes().iterator();
-    if (amendment.isChunked() || !changes.hasNext()) {
-      return null;
+  /** Returns null unless the commit has exactly one inline change for each document. */
+  private static @Nullable List<DocumentChange> decodeSmallCommit(Commit.DocumentChanges commit) {
+    List<DocumentChange> decoded = new ArrayList<>();
+    for (Commit.Amendment amendment : commit.amendments()) {
+      Iterator<ShardChange> changes = amendment.changes().iterator();
+      if (amendment.isChunked() || !changes.hasNext()) {
+        return null;
+      }
+      decoded.add(changes.next().change());
+      if (changes.hasNext()) {
+        return null;
+      }
     }
-    DocumentChange first = changes.next().change();
-    return changes.hasNext() ? null : first;
+    return decoded;
   }
 
   public void applyTo(ShardData data) {
     // Triggers and deferred constraints would judge a shared transaction differently from the
     // dry runs.
-    if (amendments.size() > 1 && data.store.getChangeDependence() != ChangeDependence.VALUES) {
-      amendments.forEach(amendment -> collectPrefix(List.of(amendment)).applyTo(data));
+    if (commits.size() > 1 && data.store.getChangeDependence() != ChangeDependence.VALUES) {
+      commits.forEach(commit -> collectPrefix(List.of(commit)).applyTo(data));
       return;
     }
     List<String> intentKeys = new ArrayList<>();
-    for (Commit.Amendment amendment : amendments) {
-      intentKeys.addAll(data.intents.removeDecided(amendment.documentId(), amendment.getNumber()));
+    for (Commit.DocumentChanges commit : commits) {
+      for (Commit.Amendment amendment : commit.amendments()) {
+        intentKeys.addAll(data.intents.removeDecided(amendment.documentId(), commit.getNumber()));
+      }
     }
-    Commit.Amendment last = amendments.getLast();
+    Commit.DocumentChanges last = commits.getLast();
     JournalUpdate update = ShardData.advanceTo(last.position(), intentKeys);
-    if (last.isChunked() && data.documents.tryCommit(last, update)) {
+    if (last.isChunked()
+        && last.amendments().size() == 1
+        && data.documents.tryCommit(last.amendments().getFirst(), update)) {
       return;
     }
     if (changesByNumber.isEmpty()) {
+      Iterable<ShardChange> changes =
+          Iterables.concat(Iterables.transform(last.amendments(), Commit.Amendment::changes));
       data.versions.apply(
-          last.getNumber(), Iterables.transform(last.changes(), ShardChange::change), update);
+          last.getNumber(), Iterables.transform(changes, ShardChange::change), update);
     } else {
       data.versions.applyBatch(changesByNumber, update);
     }

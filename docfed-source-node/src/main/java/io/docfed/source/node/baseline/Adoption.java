@@ -193,11 +193,6 @@ public final class Adoption {
     return readLatestEntry();
   }
 
-  /** Returns whether the rows of a forced adoption have replaced those of the import. */
-  public boolean replacesImport(Commit.Import commit) {
-    return precedesForcedAdoption(commit);
-  }
-
   /** Returns the log's head when force-adoption last replaced the rows or the mapping, or -1. */
   public long getChangedSnapshot() {
     return changedSnapshot;

@@ -116,8 +116,8 @@ public final class AdoptionCommits {
     this.poll = poll;
   }
 
-  public static boolean isAdoption(Commit.Import commit) {
-    return commit.importId().startsWith(IMPORT_ID_PREFIX);
+  public static boolean isAdoption(Commit.Baseline commit) {
+    return commit.baselineId().startsWith(IMPORT_ID_PREFIX);
   }
 
   /** Returns the fields of a managed external source that its registered views lack. */
@@ -226,8 +226,8 @@ public final class AdoptionCommits {
     return isRecorded(shard, FORCED_PREFIX + forcedSnapshot, metadata);
   }
 
-  public boolean isForcedAdoption(Commit.Import commit, long forcedSnapshot) {
-    return commit.importId().equals(formatImportId(shard, FORCED_PREFIX + forcedSnapshot));
+  public boolean isForcedAdoption(Commit.Baseline commit, long forcedSnapshot) {
+    return commit.baselineId().equals(formatImportId(shard, FORCED_PREFIX + forcedSnapshot));
   }
 
   /** Records all values. The store must have applied every commit, and accept no further change. */
@@ -341,10 +341,11 @@ public final class AdoptionCommits {
     }
     // The import adds no id, so no commit can conflict with it.
     var _ =
-        log.commitImport(
+        log.commitBaseline(
             importId,
             Long.MAX_VALUE,
-            Map.of(shard.getName(), manifest.toByteArray()),
+            shard.getName(),
+            manifest.toByteArray(),
             IdRange.empty(schema.identityType()),
             _ -> false,
             deadline);
@@ -361,17 +362,16 @@ public final class AdoptionCommits {
     return output;
   }
 
-  private boolean isWithdrawn(Commit.Import commit, Deadline deadline) {
-    Matcher suffix = ATTEMPT_SUFFIX.matcher(commit.importId());
+  private boolean isWithdrawn(Commit.Baseline commit, Deadline deadline) {
+    Matcher suffix = ATTEMPT_SUFFIX.matcher(commit.baselineId());
     return suffix.find()
         && EditAttempts.isWithdrawn(
             shard.source(), Integer.parseInt(suffix.group(1)), log.readMetadata(deadline));
   }
 
   /** Returns whether the commit's checksum still applies, and covers any value but NULL. */
-  public boolean recordsValues(Commit.Import commit, Deadline deadline) {
-    ByteReader manifest =
-        new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
+  public boolean recordsValues(Commit.Baseline commit, Deadline deadline) {
+    ByteReader manifest = new ByteReader(commit.manifest());
     for (int indexCount = 2 * manifest.readVarInt(); indexCount > 0; indexCount--) {
       var _ = manifest.readVarInt();
     }
@@ -379,9 +379,8 @@ public final class AdoptionCommits {
   }
 
   /** Returns the fields that the commit has recorded as NULL in every row. */
-  List<Field> listEmptyFields(Commit.Import commit, Deadline deadline) {
-    ByteReader manifest =
-        new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
+  List<Field> listEmptyFields(Commit.Baseline commit, Deadline deadline) {
+    ByteReader manifest = new ByteReader(commit.manifest());
     int fieldCount = manifest.readVarInt();
     List<Field> fields = readFields(manifest, fieldCount);
     long checksum = manifest.readSignedVarLong();
@@ -411,9 +410,8 @@ public final class AdoptionCommits {
   }
 
   /** Returns whether the store, which has applied every earlier commit, has the recorded values. */
-  public boolean hasValues(ShardData data, Commit.Import commit, Deadline deadline) {
-    ByteReader manifest =
-        new ByteReader(Objects.requireNonNull(commit.manifestsByShard().get(shard.getName())));
+  public boolean hasValues(ShardData data, Commit.Baseline commit, Deadline deadline) {
+    ByteReader manifest = new ByteReader(commit.manifest());
     int fieldCount = manifest.readVarInt();
     List<Field> fields = readFields(manifest, fieldCount);
     long checksum = manifest.readSignedVarLong();
@@ -431,7 +429,7 @@ public final class AdoptionCommits {
       }
       widening = new Widening(views, after);
     }
-    return scanStore(data, commit.importId(), fields, views, widening, deadline) == checksum
+    return scanStore(data, commit.baselineId(), fields, views, widening, deadline) == checksum
         || isWithdrawn(commit, deadline);
   }
 

@@ -59,7 +59,7 @@ public final class EmptyFields {
 
   private void addCommits(CommitPage page, long forcedSnapshot, Deadline deadline) {
     for (Commit commit : page.commits()) {
-      if (commit instanceof Commit.Import imported
+      if (commit instanceof Commit.Baseline imported
           && AdoptionCommits.isAdoption(imported)
           && imported.getNumber() > forcedSnapshot) {
         fieldsByCommit.put(

@@ -81,7 +81,11 @@ final class ForcedReplay {
         Long.toString(amendment.getNumber()).equals(data.readJournalText(MERGING_KEY));
     if ((data.versions.getPartialCommit() != 0 && !isMerging)
         || !tryReplaceChanges(data, amendment, isMerging)) {
-      ReplayBatch.collectPrefix(List.of(amendment)).applyTo(data);
+      ReplayBatch.collectPrefix(
+              List.of(
+                  new Commit.Transaction(
+                      amendment.position(), amendment.time(), List.of(amendment))))
+          .applyTo(data);
     }
   }
 
@@ -162,9 +166,8 @@ final class ForcedReplay {
     Map<DocumentId, String> refusalsById = new LinkedHashMap<>();
     for (LogPosition position = LogPosition.START; position.number() < forcedSnapshot; ) {
       CommitPage page = log.readCommits(shard.getName(), position, deadline);
-      for (Commit commit : page.commits()) {
-        if (commit instanceof Commit.Amendment amendment
-            && amendment.getNumber() <= forcedSnapshot
+      for (Commit.Amendment amendment : page.listAmendments()) {
+        if (amendment.getNumber() <= forcedSnapshot
             && !reimportedIds.precedesReuse(amendment)
             && lastNumbersById.getIfPresent(amendment.documentId()) == null
             && !tryRewriteDocument(data, fields, amendment.documentId(), refusalsById)) {

@@ -86,19 +86,19 @@ final class ReimportedIds {
   }
 
   private void addCommit(Commit commit) {
-    if (commit instanceof Commit.Amendment amendment) {
+    for (Commit.Amendment amendment : commit.amendments()) {
       amendedIdHashes.put(amendment.documentId().hashCode());
       hasAmendment = true;
+      if (onlyDeletesRows(amendment)) {
+        deletedIds.add(amendment.documentId());
+      } else {
+        deletedIds.remove(amendment.documentId());
+      }
     }
-    if (commit instanceof Commit.Amendment amendment && onlyDeletesRows(amendment)) {
-      deletedIds.add(amendment.documentId());
-    } else if (commit instanceof Commit.Amendment amendment) {
-      deletedIds.remove(amendment.documentId());
-    } else if (commit instanceof Commit.Import imported && AdoptionCommits.isAdoption(imported)) {
+    if (commit instanceof Commit.Baseline baseline && AdoptionCommits.isAdoption(baseline)) {
       mayHaveOwnerDeletes = hasAmendment;
     } else if (commit instanceof Commit.Import imported
-        && (mayHaveOwnerDeletes || !deletedIds.isEmpty())
-        && !RowAttachment.isAttachment(imported)) {
+        && (mayHaveOwnerDeletes || !deletedIds.isEmpty())) {
       addImport(imported);
     }
   }

@@ -1,6 +1,5 @@
 package io.docfed.source.node.baseline;
 
-import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -9,8 +8,8 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.IdRange;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +44,6 @@ public final class RowAttachment {
         && failure.getCode() != ErrorCode.VERSION_CONFLICT) {
       throw failure;
     }
-  }
-
-  public static boolean isAttachment(Commit.Import commit) {
-    return commit.importId().startsWith(IMPORT_ID_PREFIX);
   }
 
   /** Returns whether the source may have rows from before its shards' first commits. */
@@ -89,10 +84,12 @@ public final class RowAttachment {
   public boolean tryCommit(Snapshot snapshot, Deadline deadline) {
     try {
       var _ =
-          log.commitImport(
+          log.commitBaseline(
               IMPORT_ID_PREFIX + shard.getName(),
               Objects.requireNonNull(checkedSnapshot).number(),
-              Map.of(shard.getName(), new byte[0]),
+              shard.getName(),
+              new byte[0],
+              IdRange.ALL,
               id -> check.collidesWith(id, snapshot, deadline),
               deadline);
       return true;

@@ -190,8 +190,8 @@ public final class RangeActivation {
     LogPosition position = LogPosition.createUnverified(head.horizon());
     while (position.number() < head.snapshot().number()) {
       CommitPage page = log.readRangeCommits(ids, position, deadline);
-      for (Commit commit : page.commits()) {
-        if (commit instanceof Commit.Amendment amendment && ids.contains(amendment.documentId())) {
+      for (Commit.Amendment amendment : page.listAmendments()) {
+        if (ids.contains(amendment.documentId())) {
           return amendment.documentId();
         }
       }

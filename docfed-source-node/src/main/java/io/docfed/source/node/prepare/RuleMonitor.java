@@ -17,12 +17,14 @@ public final class RuleMonitor implements Runnable, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RuleMonitor.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
+  private final String shardName;
   private final CommitLog log;
   private final NodeState state;
   private final ShardStorage storage;
   private final Deadline lifetime = Deadline.createUnlimited();
 
-  public RuleMonitor(CommitLog log, NodeState state, ShardStorage storage) {
+  public RuleMonitor(String shardName, CommitLog log, NodeState state, ShardStorage storage) {
+    this.shardName = shardName;
     this.log = log;
     this.state = state;
     this.storage = storage;
@@ -43,7 +45,7 @@ public final class RuleMonitor implements Runnable, AutoCloseable {
   }
 
   private void commitFence() {
-    var _ = log.commitFence(lifetime);
+    var _ = log.commitShardFence(shardName, lifetime);
   }
 
   @Override

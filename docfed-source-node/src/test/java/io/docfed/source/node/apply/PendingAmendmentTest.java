@@ -91,14 +91,16 @@ class PendingAmendmentTest {
   }
 
   private static Commit createAmendment(long number, Iterable<ShardChange> parts, long uploadId) {
-    return new Commit.Amendment(
-        LogPosition.createUnverified(number),
-        Instant.EPOCH,
-        ID,
-        new AmendmentInfo("a", HashCode.fromInt(0), AmendmentInfo.Kind.CREATE, "test", null),
-        parts,
-        uploadId,
-        0);
+    Commit.Amendment amendment =
+        new Commit.Amendment(
+            LogPosition.createUnverified(number),
+            Instant.EPOCH,
+            ID,
+            new AmendmentInfo("a", HashCode.fromInt(0), AmendmentInfo.Kind.CREATE, "test", null),
+            parts,
+            uploadId,
+            0);
+    return new Commit.Transaction(amendment.position(), amendment.time(), List.of(amendment));
   }
 
   /** Asks again only after a signal, as a waiting read does. */

@@ -64,7 +64,14 @@ class ReimportedIdsTest {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "readCommits" ->
-                      new CommitPage(List.of(itemDelete, IMPORT), head, 0, head.number());
+                      new CommitPage(
+                          List.of(
+                              new Commit.Transaction(
+                                  itemDelete.position(), Instant.EPOCH, List.of(itemDelete)),
+                              IMPORT),
+                          head,
+                          0,
+                          head.number());
                   case "readHistory" ->
                       history.stream()
                           .filter(amendment -> amendment.getNumber() < (long) arguments[1])

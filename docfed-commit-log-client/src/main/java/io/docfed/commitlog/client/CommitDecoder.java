@@ -1,0 +1,116 @@
+package io.docfed.commitlog.client;
+
+import com.google.common.collect.Iterables;
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.migration.UntypedImports;
+import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.commitlog.protocol.Query;
+import io.docfed.model.Deadline;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns records into commits, whose row changes are decoded or read from the log on demand. */
+record CommitDecoder(LogConnection connection) {
+  Commit decodeRecord(CommitRecord record) {
+    return decodeBody(record.position(), Instant.ofEpochMilli(record.wallMillis()), record.body());
+  }
+
+  /** Returns the first document's part of a record that has row changes. */
+  Commit.Amendment decodeFirstAmendment(CommitRecord record) {
+    return ((Commit.DocumentChanges) decodeRecord(record)).amendments().getFirst();
+  }
+
+  private Commit decodeBody(LogPosition position, Instant time, CommitRecord.Body body) {
+    return switch (body) {
+      case CommitRecord.Transaction(List<DocumentWrite> writes) ->
+          new Commit.Transaction(position, time, decodeWrites(position, time, writes));
+      case CommitRecord.Capture capture ->
+          new Commit.Capture(
+              position,
+              time,
+              capture.sourceName(),
+              capture.streamPosition(),
+              decodeWrites(position, time, capture.writes()));
+      case CommitRecord.Import imported ->
+          new Commit.Import(
+              position, time, imported.id(), imported.manifestsByShard(), imported.idBounds());
+      case CommitRecord.Baseline baseline ->
+          new Commit.Baseline(
+              position,
+              time,
+              baseline.id(),
+              baseline.shardName(),
+              baseline.manifest(),
+              baseline.idBounds());
+      case CommitRecord.Fence fence -> new Commit.Fence(position, time, fence.fencedShardNames());
+      case CommitRecord.DefinitionChange change ->
+          new Commit.DefinitionChange(position, time, change.version(), change.definition());
+      case CommitRecord.UntypedImport untyped ->
+          decodeBody(position, time, UntypedImports.convertToTyped(untyped));
+    };
+  }
+
+  private List<Commit.Amendment> decodeWrites(
+      LogPosition position, Instant time, List<DocumentWrite> writes) {
+    return writes.stream()
+        .map(
+            write ->
+                new Commit.Amendment(
+                    position,
+                    time,
+                    write.documentId(),
+                    write.info(),
+                    Iterables.transform(write.parts(), part -> loadChange(part, position.number())),
+                    ChangePart.findUploadId(write.parts()),
+                    countInlineBytes(write)))
+        .toList();
+  }
+
+  private static long countInlineBytes(DocumentWrite write) {
+    return write.parts().stream()
+        .mapToLong(part -> part instanceof ChangePart.Inline inline ? inline.bytes().length : 0)
+        .sum();
+  }
+
+  /** Reads a chunk from a member that has applied commit minimumNumber. */
+  DocumentChange readChange(ChangePart part, long minimumNumber, Deadline deadline) {
+    byte[] bytes =
+        part instanceof ChangePart.Inline inline
+            ? inline.bytes()
+            : connection.query(new Query.ChunkContent(part), minimumNumber, deadline);
+    return DocumentChange.read(new ByteReader(bytes));
+  }
+
+  private ShardChange loadChange(ChangePart part, long number) {
+    DocumentChange change = readChange(part, number, Deadline.createUnlimited());
+    List<RowChange> rows = new ArrayList<>(change.rows());
+    rows.replaceAll(
+        row ->
+            row.fragmentIndex() != Schema.HEADER_INDEX
+                ? row
+                : new RowChange(
+                    Schema.HEADER_INDEX,
+                    assignVersion(row.before(), number - 1),
+                    assignVersion(row.after(), number)));
+    return new ShardChange(part.shardName(), new DocumentChange(change.id(), rows));
+  }
+
+  private static @Nullable Row assignVersion(@Nullable Row header, long version) {
+    return header != null
+            && header.get(Schema.VERSION_FIELD) instanceof Long stored
+            && stored == ShardChange.UNASSIGNED_VERSION
+        ? header.with(Schema.VERSION_FIELD, version)
+        : header;
+  }
+}
