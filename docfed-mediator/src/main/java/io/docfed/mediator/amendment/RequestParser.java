@@ -228,7 +228,7 @@ final class RequestParser {
       throws IOException {
     DocumentParser.checkToken(parser, JsonToken.START_OBJECT, path);
     List<Field> fields = new ArrayList<>();
-    @Nullable Object[] values = new Object[fragment.fields().size()];
+    @Nullable Object[] values = new Object[fragment.rowWidth()];
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       if (fragment.isHeader() && schema.findCollection(name) != null) {
         throw Refusals.createInvalid(

@@ -11,6 +11,7 @@ import io.docfed.model.json.JsonValues;
 import io.docfed.model.json.RowTranscoder;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.RowCodec;
@@ -41,18 +42,15 @@ final class DocumentJsonWriter {
   private DocumentJsonWriter(Schema schema) {
     identityType = schema.identityType();
     identityKey = JsonValues.encodeKey(schema.identityName());
-    fragmentKeys =
-        schema.fragments().stream()
-            .map(fragment -> JsonValues.encodeKey(fragment.name()))
-            .toArray(byte[][]::new);
-    fieldKeys =
-        schema.fragments().stream()
-            .map(
-                fragment ->
-                    fragment.fields().stream()
-                        .map(field -> JsonValues.encodeKey(field.name()))
-                        .toArray(byte[][]::new))
-            .toArray(byte[][][]::new);
+    fragmentKeys = new byte[schema.fragmentIndexCount()][];
+    fieldKeys = new byte[schema.fragmentIndexCount()][][];
+    for (Fragment fragment : schema.fragments()) {
+      fragmentKeys[fragment.index()] = JsonValues.encodeKey(fragment.name());
+      fieldKeys[fragment.index()] = new byte[fragment.rowWidth()][];
+      for (Field field : fragment.fields()) {
+        fieldKeys[fragment.index()][field.index()] = JsonValues.encodeKey(field.name());
+      }
+    }
   }
 
   static DocumentJsonWriter getForSchema(Schema schema) {

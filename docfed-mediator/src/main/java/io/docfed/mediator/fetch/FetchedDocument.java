@@ -91,7 +91,7 @@ public final class FetchedDocument implements AssembledDocument {
   /** Returns a header row in which only the given projected fields are set. */
   public Row getHeaderRow(List<Field> fields) {
     @Nullable Object[] values =
-        new Object[parts.getRunner().getFederation().getSchema().getHeader().fields().size()];
+        new Object[parts.getRunner().getFederation().getSchema().getHeader().rowWidth()];
     fields.forEach(field -> values[field.index()] = getHeaderValue(field));
     return new Row(values);
   }

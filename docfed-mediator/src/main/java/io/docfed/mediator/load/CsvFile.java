@@ -308,7 +308,7 @@ final class CsvFile {
 
   private IdSorter.Entry parseRow(List<@Nullable String> cells, long line) {
     DocumentId id = null;
-    @Nullable Object[] row = new Object[fragment.fields().size()];
+    @Nullable Object[] row = new Object[fragment.rowWidth()];
     for (int i = 0; i < cells.size(); i++) {
       String name = i < columnNames.size() ? columnNames.get(i) : "";
       String cell = cells.get(i);

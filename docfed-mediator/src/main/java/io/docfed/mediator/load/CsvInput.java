@@ -152,7 +152,7 @@ final class CsvInput implements DocumentInput {
     Row header = Row.read(new ByteReader(first.value()));
     List<TreeMap<Object, Row>> rowsByKey =
         Stream.generate(() -> new TreeMap<Object, Row>(Values::compare))
-            .limit(schema.fragments().size())
+            .limit(schema.fragmentIndexCount())
             .toList();
     for (IdSorter.Entry entry : rows) {
       Fragment fragment = schema.getFragment(entry.fragmentIndex());

@@ -38,7 +38,7 @@ record StoredIds(Federation federation, SourceClient sources, CommitLog log, Dea
   /** Returns an id in the range that a document with every collection could not have, or null. */
   @Nullable Match findAny(IdRange range) {
     BitSet allFragments = new BitSet();
-    allFragments.set(0, federation.getSchema().fragments().size());
+    allFragments.set(0, federation.getSchema().fragmentIndexCount());
     return findInRange(range, allFragments);
   }
 

@@ -75,7 +75,7 @@ public record MaterializedView(
    * @param values the value of each of {@link #aggregates}
    */
   public Row createStoredHeader(Row header, List<StoredAggregate.Value> values) {
-    @Nullable Object[] stored = new Object[schema.getHeader().fields().size()];
+    @Nullable Object[] stored = new Object[schema.getHeader().rowWidth()];
     for (Field field : source.views().getFirst().fields()) {
       if (!isDerived(field)) {
         stored[field.index()] = header.get(field);

@@ -1,6 +1,7 @@
 package io.docfed.model.catalog;
 
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
@@ -87,6 +88,22 @@ public record Source(
         replicaCount,
         store,
         capture);
+  }
+
+  /** Returns whether {@code other} is this source in a definition that has not changed it. */
+  public boolean hasSameDefinition(Source other) {
+    return name.equals(other.name)
+        && views.equals(other.views)
+        && Field.haveSameDefinitions(listFragmentFields(), other.listFragmentFields())
+        && capabilities.equals(other.capabilities)
+        && mode == other.mode
+        && ranges.equals(other.ranges)
+        && store.equals(other.store)
+        && Objects.equals(capture, other.capture);
+  }
+
+  private List<Field> listFragmentFields() {
+    return views.stream().flatMap(view -> view.fragment().fields().stream()).toList();
   }
 
   /** Returns whether the source may hold rows that the engine did not write. */

@@ -53,8 +53,12 @@ public final class ConfigNode {
   }
 
   public static ConfigNode load(Path file) throws IOException {
+    return parse(file.toString(), readText(file));
+  }
+
+  public static String readText(Path file) throws IOException {
     try {
-      return parse(file.toString(), Files.readString(file));
+      return Files.readString(file);
     } catch (CharacterCodingException e) {
       throw new ConfigException(file + ": is not UTF-8 text; save it as UTF-8");
     }
@@ -141,6 +145,19 @@ public final class ConfigNode {
 
   public Optional<ConfigNode> find(String key) {
     return Optional.ofNullable(asMap().get(key));
+  }
+
+  /** Returns the value at the longest prefix of the path that exists, to locate an error. */
+  public ConfigNode findClosest(String... keys) {
+    ConfigNode closest = this;
+    for (String key : keys) {
+      ConfigNode child = closest.isMap() ? closest.asMap().get(key) : null;
+      if (child == null) {
+        break;
+      }
+      closest = child;
+    }
+    return closest;
   }
 
   public ConfigNode get(String key) {

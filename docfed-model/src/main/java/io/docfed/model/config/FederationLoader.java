@@ -1,5 +1,6 @@
 package io.docfed.model.config;
 
+import com.google.common.collect.Lists;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
@@ -9,8 +10,10 @@ import io.docfed.model.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -25,11 +28,30 @@ public final class FederationLoader {
   private FederationLoader() {}
 
   public static Federation load(Path file) throws IOException {
-    return read(ConfigNode.load(file));
+    return parse(file.toString(), ConfigNode.readText(file));
   }
 
   public static Federation parse(String yaml) {
-    return read(ConfigNode.parse("federation.yaml", yaml));
+    return parse("federation.yaml", yaml);
+  }
+
+  /** Errors name {@code fileName}. */
+  public static Federation parse(String fileName, String yaml) {
+    return read(ConfigNode.parse(fileName, yaml), StoredLayout.find(fileName, yaml));
+  }
+
+  /**
+   * Returns the text of a file that continues a cluster with the layout {@code previous}. It has a
+   * {@link StoredLayout} only if it needs one.
+   */
+  public static String continueLayout(String fileName, String yaml, StoredLayout previous) {
+    ConfigNode root = ConfigNode.parse(fileName, yaml);
+    StoredLayout next = StoredLayout.of(read(root, previous));
+    StoredLayout implied =
+        StoredLayout.of(
+            SchemaReader.readSchema(root, StoredLayout.EMPTY),
+            Lists.transform(root.getList("removed_sources"), ConfigNode::asString));
+    return next.equals(implied) ? StoredLayout.removeFrom(yaml) : next.writeTo(yaml);
   }
 
   /**
@@ -44,20 +66,22 @@ public final class FederationLoader {
         federation.getRemovedSourceNames());
   }
 
-  private static Federation read(ConfigNode root) {
+  private static Federation read(ConfigNode root, StoredLayout layout) {
     root.checkKeys(
         "document",
         "identity",
         "fields",
         "collections",
+        "renamed",
         "templates",
         "sources",
         "removed_sources",
         "materialized_views");
-    Federation declared = read(root, SchemaReader.readSchema(root));
+    Federation declared = read(root, layout, SchemaReader.readSchema(root, layout));
     // The sources refer to the fields, whose presence depends on the sources.
     return declared.getSources().stream().anyMatch(Source::hasOwnerRows)
-        ? read(root, declared.getSchema().withPresence(field -> findPresence(declared, field)))
+        ? read(
+            root, layout, declared.getSchema().withPresence(field -> findPresence(declared, field)))
         : declared;
   }
 
@@ -75,7 +99,7 @@ public final class FederationLoader {
         : Field.Presence.ENSURED;
   }
 
-  private static Federation read(ConfigNode root, Schema schema) {
+  private static Federation read(ConfigNode root, StoredLayout layout, Schema schema) {
     Map<String, ConfigNode> templates = root.getMap("templates");
     templates.values().forEach(template -> template.checkKeys(SourceReader.TEMPLATE_KEYS));
     ConfigNode sourcesNode = root.get("sources");
@@ -118,18 +142,26 @@ public final class FederationLoader {
         schema,
         federation.getSources(),
         new ViewCatalogReader(federation, uncopiedSources).readCatalog(root),
-        readRemovedNames(root, federation));
+        readRemovedNames(root, layout, federation));
   }
 
-  private static List<String> readRemovedNames(ConfigNode root, Federation federation) {
-    List<String> names = new ArrayList<>();
+  private static List<String> readRemovedNames(
+      ConfigNode root, StoredLayout layout, Federation federation) {
+    Set<String> names = new LinkedHashSet<>(layout.removedSources());
+    for (String name : names) {
+      if (federation.findSource(name) != null) {
+        throw root.findClosest("sources", name)
+            .createError(
+                "a source of this name was removed; a source that returns needs a new name");
+      }
+    }
     for (ConfigNode entry : root.getList("removed_sources")) {
       if (federation.findSource(entry.asString()) != null) {
         throw entry.createError("is also in sources; a source that returns needs a new name");
       }
       names.add(entry.asString());
     }
-    return names;
+    return List.copyOf(names);
   }
 
   private static Source addVersionField(Source source) {

@@ -39,6 +39,7 @@ final class ViewBuilder {
   private final List<StoredExpression> expressions = new ArrayList<>();
   private final Set<List<Field>> indexes = new LinkedHashSet<>();
   private final Set<Field> prefixFields = new HashSet<>();
+  private int headerWidth;
   private @Nullable Atom filter;
   private boolean derivesIndexes;
 
@@ -48,6 +49,7 @@ final class ViewBuilder {
     ViewGroup root = federation.getRootGroup();
     excludedPartitions = root.sources().stream().filter(uncopiedSources::contains).toList();
     headerFields = new ArrayList<>(federation.getSchema().getHeader().fields());
+    headerWidth = federation.getSchema().getHeader().rowWidth();
     storedFields.add(Schema.VERSION_FIELD);
     root.fields().stream()
         .filter(federation.getPartitioningFields()::contains)
@@ -114,7 +116,7 @@ final class ViewBuilder {
   }
 
   private Field addDerivedField(String name, DataType type, boolean nullable) {
-    Field field = new Field(Schema.HEADER_INDEX, headerFields.size(), name, type, nullable);
+    Field field = new Field(Schema.HEADER_INDEX, headerWidth++, name, type, nullable);
     headerFields.add(field);
     storedFields.add(field);
     return field;
@@ -171,7 +173,8 @@ final class ViewBuilder {
     Schema global = federation.getSchema();
     List<Fragment> fragments = new ArrayList<>(global.fragments());
     fragments.set(
-        Schema.HEADER_INDEX, new Fragment(Schema.HEADER_INDEX, global.name(), headerFields));
+        Schema.HEADER_INDEX,
+        new Fragment(Schema.HEADER_INDEX, global.name(), headerFields, headerWidth));
     List<FragmentView> views =
         fragments.stream()
             .map(
@@ -190,7 +193,12 @@ final class ViewBuilder {
             Map.of(StoreConfig.DERIVE_INDEXES, derivesIndexes));
     return new MaterializedView(
         name,
-        new Schema(global.name(), global.identityName(), global.identityType(), fragments),
+        new Schema(
+            global.name(),
+            global.identityName(),
+            global.identityType(),
+            fragments,
+            global.fragmentIndexCount()),
         new Source(name, views, createCapabilities(), false, 1, 1, store),
         filter,
         List.copyOf(aggregates),

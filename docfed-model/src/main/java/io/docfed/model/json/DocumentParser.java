@@ -64,7 +64,9 @@ public final class DocumentParser {
   public Document readDocument(JsonParser parser, @Nullable DocumentId defaultId)
       throws IOException {
     List<List<Row>> rows = new ArrayList<>();
-    schema.fragments().forEach(_ -> rows.add(new ArrayList<>()));
+    for (int index = 0; index < schema.fragmentIndexCount(); index++) {
+      rows.add(new ArrayList<>());
+    }
     Header header = readRows(parser, (collection, item) -> rows.get(collection.index()).add(item));
     DocumentId id = header.id() == null ? defaultId : header.id();
     if (id == null) {
@@ -88,7 +90,7 @@ public final class DocumentParser {
       throws IOException {
     checkToken(parser, JsonToken.START_OBJECT, "a document");
     DocumentId id = null;
-    @Nullable Object[] header = new Object[schema.getHeader().fields().size()];
+    @Nullable Object[] header = new Object[schema.getHeader().rowWidth()];
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       JsonToken token = parser.nextToken();
       Field field = schema.getHeader().findField(name);
@@ -155,7 +157,7 @@ public final class DocumentParser {
       Row item;
       try {
         checkToken(parser, JsonToken.START_OBJECT, "an item");
-        @Nullable Object[] values = new Object[collection.fields().size()];
+        @Nullable Object[] values = new Object[collection.rowWidth()];
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
           Field field = getDeclaredField(collection, name);
           values[field.index()] =

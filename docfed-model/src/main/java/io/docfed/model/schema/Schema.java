@@ -1,5 +1,7 @@
 package io.docfed.model.schema;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  * The global schema of a federation's document type.
  *
  * @param identityType BIGINT (0..2^63-1) or VARCHAR
- * @param fragments the header, then the collections
+ * @param fragments the header, then the collections by ascending index, without the dropped ones
+ * @param fragmentIndexCount the number of fragment indexes, with those of the dropped collections
  */
 public record Schema(
-    String name, String identityName, DataType identityType, List<Fragment> fragments) {
+    String name,
+    String identityName,
+    DataType identityType,
+    List<Fragment> fragments,
+    int fragmentIndexCount) {
   public static final int HEADER_INDEX = 0;
 
   /** The commit number of a document's last amendment, held with the root of its header. */
@@ -24,6 +31,11 @@ public record Schema(
 
   public Schema {
     fragments = List.copyOf(fragments);
+  }
+
+  /** Creates a schema whose last collection is not dropped. */
+  public Schema(String name, String identityName, DataType identityType, List<Fragment> fragments) {
+    this(name, identityName, identityType, fragments, fragments.getLast().index() + 1);
   }
 
   public static Builder builder(String name, String identityName, DataType identityType) {
@@ -38,8 +50,32 @@ public record Schema(
     return fragments.subList(1, fragments.size());
   }
 
+  /** Returns null if the collection with that index was dropped, or does not exist yet. */
+  public @Nullable Fragment findFragment(int fragmentIndex) {
+    for (int i = Math.min(fragmentIndex, fragments.size() - 1); i >= 0; i--) {
+      if (fragments.get(i).index() == fragmentIndex) {
+        return fragments.get(i);
+      }
+    }
+    return null;
+  }
+
   public Fragment getFragment(int fragmentIndex) {
-    return fragments.get(fragmentIndex);
+    Fragment fragment = findFragment(fragmentIndex);
+    checkArgument(fragment != null, "%s has no fragment %s", name, fragmentIndex);
+    return fragment;
+  }
+
+  /** Returns the field at the position of {@code field}, which may belong to another version. */
+  public @Nullable Field findCounterpart(Field field) {
+    Fragment fragment = findFragment(field.fragmentIndex());
+    return fragment == null ? null : fragment.findField(field.index());
+  }
+
+  /** Returns whether a field or a collection was dropped. */
+  public boolean hasDroppedParts() {
+    return fragments.size() < fragmentIndexCount
+        || fragments.stream().anyMatch(Fragment::hasDroppedFields);
   }
 
   public @Nullable Fragment findCollection(String collectionName) {
@@ -76,8 +112,10 @@ public record Schema(
                     new Fragment(
                         fragment.index(),
                         fragment.name(),
-                        fragment.fields().stream().map(mapper).toList()))
-            .toList());
+                        fragment.fields().stream().map(mapper).toList(),
+                        fragment.rowWidth()))
+            .toList(),
+        fragmentIndexCount);
   }
 
   /** Numbers fragments and fields. Fields go to the header until the first collection begins. */
@@ -88,6 +126,8 @@ public record Schema(
     private final List<Fragment> fragments = new ArrayList<>();
     private final List<Field> fields = new ArrayList<>(List.of(VERSION_FIELD));
     private String fragmentName;
+    private int fragmentIndex;
+    private int rowWidth = 1;
 
     private Builder(String name, String identityName, DataType identityType) {
       this.name = name;
@@ -98,22 +138,38 @@ public record Schema(
 
     @CanIgnoreReturnValue
     public Builder addField(String fieldName, DataType type, boolean nullable) {
-      fields.add(new Field(fragments.size(), fields.size(), fieldName, type, nullable));
+      fields.add(new Field(fragmentIndex, rowWidth++, fieldName, type, nullable));
       return this;
     }
 
+    /** Leaves the next position to a dropped field. */
+    @CanIgnoreReturnValue
+    public Builder skipField() {
+      rowWidth++;
+      return this;
+    }
+
+    /** A collection that gets no field counts as dropped. */
     @CanIgnoreReturnValue
     public Builder beginCollection(String collectionName) {
-      fragments.add(new Fragment(fragments.size(), fragmentName, fields));
+      addFragment(fragments);
       fields.clear();
+      fragmentIndex++;
+      rowWidth = 0;
       fragmentName = collectionName;
       return this;
     }
 
     public Schema build() {
       List<Fragment> all = new ArrayList<>(fragments);
-      all.add(new Fragment(all.size(), fragmentName, fields));
-      return new Schema(name, identityName, identityType, all);
+      addFragment(all);
+      return new Schema(name, identityName, identityType, all, fragmentIndex + 1);
+    }
+
+    private void addFragment(List<Fragment> target) {
+      if (!fields.isEmpty()) {
+        target.add(new Fragment(fragmentIndex, fragmentName, fields, rowWidth));
+      }
     }
   }
 }

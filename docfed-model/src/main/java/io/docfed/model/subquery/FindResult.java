@@ -18,7 +18,7 @@ public record FindResult(IdList ids, List<Column> columns) {
    * Returns the row at index as a header row, if the columns are the values of the given fields.
    */
   public Row getHeaderRow(int index, List<Field> fields, Fragment header) {
-    @Nullable Object[] values = new Object[header.fields().size()];
+    @Nullable Object[] values = new Object[header.rowWidth()];
     for (int column = 0; column < fields.size(); column++) {
       values[fields.get(column).index()] = columns.get(column).get(index);
     }

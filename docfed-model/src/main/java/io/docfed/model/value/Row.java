@@ -4,6 +4,7 @@ import io.docfed.model.expression.SqlValues;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -70,6 +71,11 @@ public final class Row {
       }
     }
     return new Row(copy);
+  }
+
+  /** Returns this row, which an earlier version may have written, without its dropped fields. */
+  public Row removeDroppedValues(Fragment fragment) {
+    return fragment.hasDroppedFields() ? project(fragment.fields()) : this;
   }
 
   /** Returns an upper estimate of the heap size. */

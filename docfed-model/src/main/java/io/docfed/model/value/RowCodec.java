@@ -52,7 +52,7 @@ public final class RowCodec {
   }
 
   public static Row read(ByteReader input, Fragment fragment, List<Field> fields) {
-    @Nullable Object[] values = new Object[fragment.fields().size()];
+    @Nullable Object[] values = new Object[fragment.rowWidth()];
     readInto(input, fields, values);
     return new Row(values);
   }

@@ -1,6 +1,5 @@
 package io.docfed.source.wire;
 
-import com.google.common.collect.Iterables;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
@@ -53,7 +52,8 @@ public final class DocumentDecoder {
       if (tag == DocumentEncoder.DOCUMENT_TAG) {
         endDocument();
         id = DocumentId.read(input);
-        rowsByFragment = new ArrayList<>(Collections.nCopies(schema.fragments().size(), List.of()));
+        rowsByFragment =
+            new ArrayList<>(Collections.nCopies(schema.fragmentIndexCount(), List.of()));
       } else {
         Row row = readRow(schema, source, input, tag - 1);
         // Backups of earlier releases give an adopted MongoDB document version 0.
@@ -85,7 +85,7 @@ public final class DocumentDecoder {
   /** A sender with a newer federation file may have values that the store would drop. */
   private static Row readRow(Schema schema, Source source, ByteReader input, int fragmentIndex) {
     Row row = Row.read(input);
-    Fragment fragment = Iterables.get(schema.fragments(), fragmentIndex, null);
+    Fragment fragment = schema.findFragment(fragmentIndex);
     FragmentView view = fragment == null ? null : source.findView(fragment);
     if (view == null || !view.coversRow(row)) {
       throw new DocfedException(

@@ -2,6 +2,7 @@ package io.docfed.source.wire;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
@@ -30,7 +31,8 @@ public record ImportDigest(long documentCount, long checksum) {
   public static long hashDocument(Schema schema, Document document) {
     long hash = mix(document.id().toString().hashCode());
     for (int fragmentIndex = 0; fragmentIndex < document.rowsByFragment().size(); fragmentIndex++) {
-      int fieldCount = schema.getFragment(fragmentIndex).fields().size();
+      Fragment fragment = schema.findFragment(fragmentIndex);
+      int fieldCount = fragment == null ? 0 : fragment.rowWidth();
       for (Row row : document.rowsByFragment().get(fragmentIndex)) {
         hash = mix(hash + fragmentIndex);
         for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {

@@ -38,6 +38,7 @@ public record SourceDefinition(Schema schema, Source source) {
   /** The keys of {@code store.options} that decide which values a database's rows have. */
   public static final List<String> MAPPING_OPTIONS = List.of("mapping", "time_zone", "types");
 
+  private static final String DROPPED_NAME = "";
   private static final int SCALAR_TAG = 0;
   private static final int NULL_TAG = 1;
   private static final int LIST_TAG = 2;
@@ -154,14 +155,19 @@ public record SourceDefinition(Schema schema, Source source) {
   private void writeSchema(ByteWriter output) {
     output.writeString(schema.identityName());
     writeType(output, schema.identityType());
-    output.writeVarLong(schema.fragments().size());
-    for (Fragment fragment : schema.fragments()) {
-      output.writeString(fragment.name());
-      output.writeVarLong(fragment.getDeclaredFields().size());
-      for (Field field : fragment.getDeclaredFields()) {
-        output.writeString(field.name());
-        writeType(output, field.type());
-        output.writeBoolean(field.nullable());
+    output.writeVarLong(schema.fragmentIndexCount());
+    for (int index = 0; index < schema.fragmentIndexCount(); index++) {
+      Fragment fragment = schema.findFragment(index);
+      output.writeString(fragment == null ? DROPPED_NAME : fragment.name());
+      int firstIndex = index == Schema.HEADER_INDEX ? 1 : 0;
+      output.writeVarLong(fragment == null ? 0 : fragment.rowWidth() - firstIndex);
+      for (int i = firstIndex; fragment != null && i < fragment.rowWidth(); i++) {
+        Field field = fragment.findField(i);
+        output.writeString(field == null ? DROPPED_NAME : field.name());
+        if (field != null) {
+          writeType(output, field.type());
+          output.writeBoolean(field.nullable());
+        }
       }
     }
   }
@@ -176,7 +182,12 @@ public record SourceDefinition(Schema schema, Source source) {
         builder.beginCollection(input.readString());
       }
       for (int remaining = input.readLength(); remaining > 0; remaining--) {
-        builder.addField(input.readString(), readType(input), input.readBoolean());
+        String name = input.readString();
+        if (name.equals(DROPPED_NAME)) {
+          builder.skipField();
+        } else {
+          builder.addField(name, readType(input), input.readBoolean());
+        }
       }
     }
     return builder.build();
@@ -213,7 +224,7 @@ public record SourceDefinition(Schema schema, Source source) {
 
   private static Capabilities readCapabilities(ByteReader input, Schema schema) {
     Function<ByteReader, Field> fieldReader =
-        _ -> schema.getFragment(input.readVarInt()).fields().get(input.readVarInt());
+        _ -> schema.getFragment(input.readVarInt()).getField(input.readVarInt());
     Map<Field, Set<FieldFilter.Operator>> filters = new HashMap<>();
     for (int remaining = input.readLength(); remaining > 0; remaining--) {
       filters.put(

@@ -89,19 +89,19 @@ public record SourceViews(String sourceName, List<FragmentView> views) {
     List<FragmentView> views = new ArrayList<>();
     while (input.getRemaining() > 0) {
       int fragmentIndex = input.readVarInt();
-      if (fragmentIndex >= schema.fragments().size()) {
+      Fragment fragment = schema.findFragment(fragmentIndex);
+      if (fragment == null) {
         return null;
       }
-      Fragment fragment = schema.getFragment(fragmentIndex);
       List<Integer> fieldIndexes =
           Stream.generate(input::readVarInt).limit(input.readLength()).toList();
-      if (fieldIndexes.stream().anyMatch(index -> index >= fragment.fields().size())) {
+      if (fieldIndexes.stream().anyMatch(index -> fragment.findField(index) == null)) {
         return null;
       }
       views.add(
           new FragmentView(
               fragment,
-              fieldIndexes.stream().map(fragment.fields()::get).toList(),
+              fieldIndexes.stream().map(fragment::getField).toList(),
               SubqueryCodec.readAtom(schema, input).filters()));
     }
     return new SourceViews(sourceName, views);

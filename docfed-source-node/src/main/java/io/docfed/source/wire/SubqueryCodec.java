@@ -282,7 +282,7 @@ public final class SubqueryCodec {
   }
 
   private Atom readNextAtom() {
-    Fragment fragment = getElement(schema.fragments(), "fragment");
+    Fragment fragment = schema.getFragment(input.readVarInt());
     return new Atom(fragment, readList(() -> readFilter(fragment)));
   }
 
@@ -317,13 +317,7 @@ public final class SubqueryCodec {
   }
 
   private Field readField(Fragment fragment) {
-    return getElement(fragment.fields(), "field");
-  }
-
-  private <T> T getElement(List<T> elements, String kind) {
-    int index = input.readVarInt();
-    checkArgument(index < elements.size(), "the schema of this node has no %s %s", kind, index);
-    return elements.get(index);
+    return fragment.getField(input.readVarInt());
   }
 
   private void checkId(@Nullable DocumentId id) {

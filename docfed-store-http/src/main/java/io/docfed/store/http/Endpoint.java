@@ -229,7 +229,7 @@ final class Endpoint {
 
   /** Returns a row of {@link #readRows} without its unconverted values. */
   static ScannedRow selectFields(ScannedRow row, RowScan scan) {
-    @Nullable Object[] values = new Object[scan.atom().fragment().fields().size()];
+    @Nullable Object[] values = new Object[scan.atom().fragment().rowWidth()];
     scan.fields().forEach(field -> values[field.index()] = row.row().get(field));
     return new ScannedRow(row.id(), new Row(values));
   }
@@ -244,7 +244,7 @@ final class Endpoint {
   }
 
   private ScannedRow readRow(DocumentId id, JsonNode object, RowScan scan) {
-    @Nullable Object[] values = new Object[mapping.getFragment().fields().size()];
+    @Nullable Object[] values = new Object[mapping.getFragment().rowWidth()];
     if (mapping.view().fields().contains(Schema.VERSION_FIELD)) {
       values[Schema.VERSION_FIELD.index()] = 0L;
     }

@@ -342,7 +342,7 @@ record MappedFragment(
   }
 
   private ScannedRow readRow(DocumentId id, BsonDocument document, List<BsonField> needed) {
-    @Nullable Object[] values = new Object[getFragment().fields().size()];
+    @Nullable Object[] values = new Object[getFragment().rowWidth()];
     if (mapping.view().fields().contains(Schema.VERSION_FIELD)) {
       values[Schema.VERSION_FIELD.index()] = 0L;
     }

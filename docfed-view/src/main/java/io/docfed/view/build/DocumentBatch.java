@@ -294,7 +294,7 @@ public final class DocumentBatch implements Iterable<Document> {
   private @Nullable Document decodeDocument(
       DocumentId id, @Nullable Part firstPart, List<StoredAggregate.Value> aggregates) {
     List<List<Row>> rows =
-        new ArrayList<>(Collections.nCopies(view.schema().fragments().size(), List.of()));
+        new ArrayList<>(Collections.nCopies(view.schema().fragmentIndexCount(), List.of()));
 
     boolean hasDuplicateKey = false;
     for (Part part = firstPart; part != null; part = part.next()) {

@@ -112,9 +112,8 @@ final class PageReplay {
    * Returns false for a fragment that a source gained after this process read its configuration.
    */
   private boolean isKnown(Source source, RowChange change) {
-    List<Fragment> fragments = federation.getSchema().fragments();
-    return change.fragmentIndex() < fragments.size()
-        && source.findView(fragments.get(change.fragmentIndex())) != null;
+    Fragment fragment = federation.getSchema().findFragment(change.fragmentIndex());
+    return fragment != null && source.findView(fragment) != null;
   }
 
   private static List<SliceWriter> listAffected(

@@ -106,11 +106,11 @@ final class ExpressionCodec {
       case LITERAL -> new Expression.Literal(SqlValueCodec.read(input), readType(input));
       case IDENTITY -> new Expression.Identity(schema.identityType());
       case HEADER_FIELD ->
-          new Expression.HeaderField(schema.getHeader().fields().get(input.readVarInt()));
+          new Expression.HeaderField(schema.getHeader().getField(input.readVarInt()));
       case ITEM_FIELD -> {
         Variable variable = readVariable(schema, input);
         yield new Expression.ItemField(
-            variable, variable.collection().fields().get(input.readVarInt()));
+            variable, variable.collection().getField(input.readVarInt()));
       }
       case AND -> new Expression.And(children);
       case OR -> new Expression.Or(children);

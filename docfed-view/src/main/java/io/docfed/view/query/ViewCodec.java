@@ -186,7 +186,7 @@ final class ViewCodec {
 
   private static @Nullable Field readField(Schema schema, ByteReader input) {
     int number = input.readVarInt();
-    return number == 0 ? null : schema.getHeader().fields().get(number - 1);
+    return number == 0 ? null : schema.getHeader().getField(number - 1);
   }
 
   private static void writeMeasure(ByteWriter output, ViewGrouping.Measure measure) {

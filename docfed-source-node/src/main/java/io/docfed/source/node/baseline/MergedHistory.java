@@ -54,7 +54,7 @@ final class MergedHistory implements Closeable {
     spool =
         new RowSpool<>(
             directory,
-            schema.fragments().size(),
+            schema.fragmentIndexCount(),
             RowChange::write,
             RowChange::read,
             MergedHistory::getKey);

@@ -198,7 +198,7 @@ public final class DocumentStaging {
       throws IOException {
     try (RowSpool<Row> spool =
             new RowSpool<>(
-                directory, schema.fragments().size(), Row::write, Row::read, Row::getKey);
+                directory, schema.fragmentIndexCount(), Row::write, Row::read, Row::getKey);
         BulkLoad load = store.beginLoad(staged.stagingId())) {
       for (DocumentChange change : changes) {
         store.checkChanges(List.of(change));

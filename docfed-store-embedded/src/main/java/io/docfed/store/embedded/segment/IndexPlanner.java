@@ -203,7 +203,7 @@ final class IndexPlanner {
     Capabilities capabilities = schema.source().capabilities();
     if (capabilities.scan()
         || parts.stream()
-            .map(part -> view.fragment().fields().get(part.fieldIndex()))
+            .map(part -> view.fragment().getField(part.fieldIndex()))
             .anyMatch(capabilities.bindingFields()::contains)) {
       indexes.add(parts);
     }

@@ -26,7 +26,7 @@ record SegmentData(
             count,
             layout.importPositions().min() + importPosition,
             layout.importPositions().max() + importPosition);
-    @Nullable Table[] tables = new Table[schema.fragments().size()];
+    @Nullable Table[] tables = new Table[schema.fragmentIndexCount()];
     for (SegmentLayout.TableLayout table : layout.tables()) {
       tables[table.fragmentIndex()] =
           new Table(

@@ -18,7 +18,7 @@ public record StoreSchema(Schema schema, Source source) {
   }
 
   public int getFragmentCount() {
-    return schema.fragments().size();
+    return schema.fragmentIndexCount();
   }
 
   public boolean supports(Field field, FieldFilter.Operator operator) {

@@ -64,13 +64,8 @@ public final class Table {
     SectionAllocator sizeOnlyAllocator = SectionAllocator.createSizeOnly();
     RowAllocator measured = new RowAllocator(sizeOnlyAllocator, 0, 0);
     allocateRow(
-        fragment,
-        layout,
-        0,
-        measured,
-        sizeOnlyAllocator,
-        new StoredColumn[fragment.fields().size()]);
-    columns = new StoredColumn[fragment.fields().size()];
+        fragment, layout, 0, measured, sizeOnlyAllocator, new StoredColumn[fragment.rowWidth()]);
+    columns = new StoredColumn[fragment.rowWidth()];
     Arrays.fill(columns, DictionaryColumn.createAllNull(sections.getMemory()));
     RowAllocator rows = new RowAllocator(sections, rowCount, measured.getByteCount());
     rowSection = rows.getSection();

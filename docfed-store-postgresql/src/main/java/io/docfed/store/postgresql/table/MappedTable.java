@@ -302,7 +302,7 @@ public final class MappedTable {
   }
 
   public Row readRow(List<Field> selected, ResultSet row, int firstIndex) throws SQLException {
-    @Nullable Object[] values = new Object[mapping.getFragment().fields().size()];
+    @Nullable Object[] values = new Object[mapping.getFragment().rowWidth()];
     int index = firstIndex;
     for (Field field : selected) {
       values[field.index()] = readValue(field, row, index++);
