@@ -193,6 +193,13 @@ public interface Store extends AutoCloseable {
   default void deleteQuarantinedFiles() {}
 
   /**
+   * Tells the store that it has applied every commit that existed when its node started. From the
+   * attachment of a copy until then, an external database fires none of its owner's triggers,
+   * because those commits may have had their effects before the tables were lost.
+   */
+  default void finishCatchUp() {}
+
+  /**
    * Returns to their owner the tables of an external database that an earlier definition mapped and
    * this store's does not. Call this once the store's definition is known to be in effect, because
    * an outdated one lacks tables that are still managed. May overlap a write. A failed call leaves

@@ -21,8 +21,9 @@ import org.slf4j.LoggerFactory;
  * the objects that refuse it are suspended, within its transaction: a trigger or rule does not fire
  * for it, and a constraint returns as NOT VALID, which still checks every later write.
  *
- * <p>A copy of the shard gets this even without override_constraints, but only for triggers and for
- * constraints that are NOT VALID already, as in pg_restore.
+ * <p>A copy of the shard gets this even without override_constraints, but only for the constraints
+ * that are NOT VALID already, as in pg_restore, and the triggers that {@link OwnerTriggers} has
+ * left enabled.
  *
  * <p>Every write gets it for a foreign key between the tables of two managed sources. Each source
  * applies the commits at its own pace, so such a key can refuse a commit for good although it holds

@@ -102,7 +102,7 @@ final class CopyLoad implements BulkLoad {
 
   /** A copy has final values, so it takes no default. */
   private int countWrittenColumns(MappedTable table, Row row) {
-    return importId.startsWith(BulkLoad.COPY_ID_PREFIX)
+    return StagedLoads.isCopy(importId)
         ? table.listColumns().size()
         : table.countWrittenColumns(row, emptyFields);
   }

@@ -44,8 +44,8 @@ final class ImportCheck {
 
   /**
    * Inserts the finished loads and undoes that, unless nothing but a load's own checks can refuse
-   * them. A load's own tables lack the indexes, foreign keys, triggers and partition bounds, each
-   * of which can refuse a row.
+   * them. A load's own tables lack the indexes, foreign keys, triggers, partition bounds and mapped
+   * generated columns, each of which can refuse a row.
    *
    * @return whether a table has a trigger or a {@link CrossRowConstraint}. The loads are then also
    *     tried after each other staged import, which may commit first
@@ -85,6 +85,11 @@ final class ImportCheck {
   }
 
   private boolean hasRefusingObjects() throws SQLException {
+    for (MappedTable table : tables) {
+      if (!StagedLoads.listGeneratedColumns(connection, table).isEmpty()) {
+        return true;
+      }
+    }
     return Sql.of(
             REFUSING_OBJECT_QUERY,
             OwnerRules.selectTableIds(tables),
@@ -111,9 +116,7 @@ final class ImportCheck {
             for (String name : loadNames) {
               loads.dropLiveIds(connection, name, tables);
             }
-            for (MappedTable table : tables) {
-              loads.copyRows(connection, loadNames, table);
-            }
+            loads.insertRows(connection, importId, loadNames, tables);
           }
           Sql.of("SET CONSTRAINTS ALL IMMEDIATE").execute(connection);
           return true;

@@ -53,6 +53,9 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long CLEANUP_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** Exists in the journal from the attachment of a copy until {@link #finishCatchUp}. */
+  private static final String CATCH_UP_KEY = "suspended-triggers";
+
   private record State(
       ManagedTables tables, long position, long importPosition, @Nullable String adoptedChecksum) {}
 
@@ -67,6 +70,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   private final ManagedTables tables;
 
   private volatile Set<Field> emptyFields = Set.of();
+  private volatile boolean suspendsTriggers;
   private volatile long position;
   private volatile long importPosition;
   private volatile long checkNanos = System.nanoTime();
@@ -95,7 +99,9 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
       if (state.adoptedChecksum() != null) {
         adoptedRows.saveChecksum(state.adoptedChecksum());
       }
-      return new ManagedStore(settings, writer, state);
+      ManagedStore store = new ManagedStore(settings, writer, state);
+      store.scanJournal(CATCH_UP_KEY, (_, _) -> store.suspendsTriggers = true);
+      return store;
     } catch (RuntimeException e) {
       writer.close();
       throw e;
@@ -114,6 +120,10 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
     ManagedTables tables = new ManagedTables(settings, writer, connection, remapping);
     String checksum = isNew ? adoptedRows.verifyChecksum(connection, tables.list()) : null;
     new StagedLoads(settings).dropUnfinished(connection);
+    tables
+        .getBinding()
+        .sequences()
+        .advancePastWrittenIds(connection, settings.getSideTable(SideTables.DOCUMENTS));
     // The update makes this commit flush whatever an earlier session left unflushed.
     return Sql.of(
             "UPDATE {} SET position = position RETURNING position, import_position",
@@ -273,15 +283,15 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
     try {
       tables.callWithBinding(
           binding ->
-              writer.commit(connection -> applyWrite(connection, write, binding.precondition())));
+              commitRows(
+                  write, connection -> applyWrite(connection, write, binding.precondition())));
     } catch (DocfedException e) {
-      boolean isCopy =
-          write.attachedImportId() != null
-              && write.attachedImportId().startsWith(BulkLoad.COPY_ID_PREFIX);
       if (e.getCode() != ErrorCode.SOURCE_ERROR) {
         throw e;
       }
-      writer.commit(
+      boolean isCopy = StagedLoads.isCopy(write.attachedImportId());
+      commitRows(
+          write,
           connection -> {
             ConstraintOverride override = new ConstraintOverride(settings, connection, isCopy);
             if (!override.hasOverridableObjects(tables.list())) {
@@ -294,6 +304,36 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
     }
   }
 
+  /** Commits the work that applies the write, without the owner's triggers if they have fired. */
+  @CanIgnoreReturnValue
+  private boolean commitRows(StoreWrite write, Database.Work<Boolean> work) {
+    boolean isCopy = StagedLoads.isCopy(write.attachedImportId());
+    boolean changesRows = write.attachedImportId() != null || !write.changes().isEmpty();
+    if (!isCopy && !(suspendsTriggers && changesRows)) {
+      return writer.commit(work);
+    }
+    writer.commit(
+        connection -> {
+          formatJournalInsert(Map.of(CATCH_UP_KEY, new byte[0])).execute(connection);
+          return OwnerTriggers.runWithoutTriggers(connection, settings, tables.list(), work);
+        });
+    suspendsTriggers = true;
+    return true;
+  }
+
+  @Override
+  public void finishCatchUp() {
+    if (suspendsTriggers) {
+      Sql statements =
+          Sql.of(
+              "DELETE FROM {} WHERE key = {}; SET LOCAL synchronous_commit = on",
+              journalTable,
+              Sql.bind(CATCH_UP_KEY, "text"));
+      writer.commit(connection -> executeAll(connection, List.of(statements)));
+      suspendsTriggers = false;
+    }
+  }
+
   private boolean applyWrite(Connection connection, StoreWrite write, Sql precondition)
       throws SQLException {
     if (write.attachedImportId() == null && write.changes().size() <= 1) {
@@ -302,6 +342,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
       statements.addAll(listChecksumUpdates(write, TableChecksums::subtractRows));
       write.changes().forEach(change -> statements.addAll(listStatements(change)));
       statements.addAll(listChecksumUpdates(write, TableChecksums::addRows));
+      statements.addAll(listSequenceUpdates(write));
       return executeAll(connection, statements);
     }
     for (Database.Work<?> step : listSteps(write, precondition)) {
@@ -311,8 +352,8 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   }
 
   /**
-   * Returns one step for the bookkeeping and the import, one for each change, and two for the
-   * checksums.
+   * Returns one step for the bookkeeping and the import, one for each change, two for the
+   * checksums, and one for the sequences.
    */
   private List<Database.Work<?>> listSteps(StoreWrite write, Sql precondition) {
     List<Database.Work<?>> steps = new ArrayList<>();
@@ -332,7 +373,14 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
     }
     steps.add(
         connection -> executeAll(connection, listChecksumUpdates(write, TableChecksums::addRows)));
+    steps.add(connection -> executeAll(connection, listSequenceUpdates(write)));
     return steps;
+  }
+
+  private List<Sql> listSequenceUpdates(StoreWrite write) {
+    OwnerSequences sequences = tables.getBinding().sequences();
+    return new ChangeStatements(settings, sequences.listTables())
+        .listChecksumUpdates(write.changes(), sequences::formatAdvance);
   }
 
   private List<Sql> listStatements(DocumentChange change) {

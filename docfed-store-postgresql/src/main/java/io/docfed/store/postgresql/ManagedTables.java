@@ -35,7 +35,8 @@ final class ManagedTables {
       String versionText,
       List<MappedTable> tables,
       Sql precondition,
-      ReadPipeline pipeline)
+      ReadPipeline pipeline,
+      OwnerSequences sequences)
       implements PostgresStore.Binding {}
 
   private final PostgresSettings settings;
@@ -109,12 +110,14 @@ final class ManagedTables {
             + String.join(", ", version.arguments())
             + ")";
     Sql precondition = Sql.and(sameStateCondition, requireEqual(call, Sql.quoteLiteral(text)));
+    List<MappedTable> tables = settings.bindTables(connection);
     return new Binding(
         call,
         text,
-        settings.bindTables(connection),
+        tables,
         precondition,
-        new ReadPipeline(writer.getDatabase(), () -> precondition));
+        new ReadPipeline(writer.getDatabase(), () -> precondition),
+        OwnerSequences.read(connection, tables));
   }
 
   Binding getBinding() {

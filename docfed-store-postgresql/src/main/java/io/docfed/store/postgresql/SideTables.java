@@ -77,6 +77,11 @@ final class SideTables {
     List<String> owners =
         Sql.of("SELECT shard || ', format ' || format FROM {}", state).queryStrings(connection);
     String expected = settings.shard().getName() + ", format " + FORMAT_VERSION;
+    if (owners.isEmpty()) {
+      throw settings.createError(
+          "table %s is empty, as after a restore of the schema alone; unless pg_restore is still running, run DROP SCHEMA %s CASCADE"
+              .formatted(state, settings.sideSchema()));
+    }
     if (!owners.equals(List.of(expected))) {
       throw settings.createError(
           "table %s belongs to %s, not to [%s]; check url and side_schema"

@@ -11,11 +11,14 @@ import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loads of imports that are not attached yet. A load has one table for each fragment, with the
- * owner's column types and checks, and one for its ids and versions.
+ * owner's column types, and one for its ids and versions. A <i>copy</i> is the load of a backup or
+ * of another replica's rows.
  */
 final class StagedLoads {
   private final PostgresSettings settings;
@@ -24,6 +27,10 @@ final class StagedLoads {
   StagedLoads(PostgresSettings settings) {
     this.settings = settings;
     loadTable = settings.getSideTable(SideTables.LOADS);
+  }
+
+  static boolean isCopy(@Nullable String importId) {
+    return importId != null && importId.startsWith(BulkLoad.COPY_ID_PREFIX);
   }
 
   String getIdTable(String loadName) {
@@ -50,16 +57,47 @@ final class StagedLoads {
     SideTables.setReplicaIdentity(connection, getIdTable(loadName));
     WriteGuard.guardNewTable(connection, settings, getIdTable(loadName));
     for (MappedTable table : tables) {
-      Sql.of(
-              "CREATE TABLE {} (LIKE {} {} CONSTRAINTS INCLUDING DEFAULTS INCLUDING GENERATED INCLUDING IDENTITY)"
-                  + " WITH (autovacuum_enabled = off)",
-              getRowTable(loadName, table.getMapping()),
-              table.getSqlName(),
-              // Adopted rows may violate a check that is NOT VALID.
-              importId.startsWith(BulkLoad.COPY_ID_PREFIX) ? "EXCLUDING" : "INCLUDING")
-          .execute(connection);
-      WriteGuard.guardNewTable(connection, settings, getRowTable(loadName, table.getMapping()));
+      String rowTable = getRowTable(loadName, table.getMapping());
+      if (isCopy(importId)) {
+        // Only the owner's table decides: adopted rows may violate a check that is NOT VALID.
+        Sql.of(
+                "CREATE TABLE {} WITH (autovacuum_enabled = off) AS SELECT {} FROM {} WITH NO DATA",
+                rowTable,
+                MappedTable.joinNames(table.listColumns()),
+                table.getSqlName())
+            .execute(connection);
+      } else {
+        createCheckedTable(connection, rowTable, table);
+      }
+      WriteGuard.guardNewTable(connection, settings, rowTable);
     }
+  }
+
+  /** A mapped generated column stages the imported value, which {@link #checkRows} compares. */
+  private static void createCheckedTable(Connection connection, String name, MappedTable table)
+      throws SQLException {
+    Sql.of(
+            "CREATE TABLE {} (LIKE {} INCLUDING CONSTRAINTS INCLUDING DEFAULTS INCLUDING GENERATED INCLUDING IDENTITY)"
+                + " WITH (autovacuum_enabled = off)",
+            name,
+            table.getSqlName())
+        .execute(connection);
+    for (MappedColumn column : listGeneratedColumns(connection, table)) {
+      Sql.of("ALTER TABLE {} ALTER {} DROP EXPRESSION IF EXISTS", name, column.getSqlName())
+          .execute(connection);
+    }
+  }
+
+  static List<MappedColumn> listGeneratedColumns(Connection connection, MappedTable table)
+      throws SQLException {
+    List<String> names =
+        Sql.of(
+                "SELECT attname FROM pg_attribute WHERE attrelid = {} AND attgenerated <> ''",
+                Sql.bind(table.getSqlName(), "regclass"))
+            .queryStrings(connection);
+    return table.listColumns().stream()
+        .filter(column -> names.contains(column.getMapping().getName()))
+        .toList();
   }
 
   /** Marks the load as finished, or throws INVALID_REQUEST if its import now has an id twice. */
@@ -111,8 +149,21 @@ final class StagedLoads {
               getIdTable(name))
           .execute(connection);
     }
+    List<MappedTable> unindexedTables = dropIndexesOfEmptyTables(connection, tables);
+    insertRows(connection, importId, loadNames, tables);
+    OwnerSequences sequences = managedTables.getBinding().sequences();
     for (MappedTable table : tables) {
-      insertRows(connection, loadNames, table, managedTables.createChecksums(table));
+      for (String name : loadNames) {
+        Sql rows = Sql.of("({}) t", selectRows(name, table, table.listColumns()));
+        managedTables.createChecksums(table).addRows(rows).execute(connection);
+        if (sequences.listTables().contains(table)) {
+          sequences.formatAdvance(table, rows).execute(connection);
+        }
+      }
+      if (unindexedTables.contains(table)) {
+        OwnTables.createIndexes(connection, settings.getSource(), table.getMapping());
+      }
+      Sql.of("ANALYZE (SKIP_LOCKED) {}", table.getSqlName()).execute(connection);
     }
     Sql.of("ANALYZE (SKIP_LOCKED) {}", settings.getSideTable(SideTables.DOCUMENTS))
         .execute(connection);
@@ -129,52 +180,93 @@ final class StagedLoads {
         .execute(connection);
   }
 
-  private void insertRows(
-      Connection connection, List<String> loadNames, MappedTable table, TableChecksums checksums)
-      throws SQLException {
-    boolean rebuildsIndexes =
-        settings.createsTables()
-            && !SideTables.hasRows(connection, table)
-            && tryLock(connection, table.getSqlName());
-    if (rebuildsIndexes) {
-      OwnTables.dropIndexes(connection, settings.getSource(), table);
+  private List<MappedTable> dropIndexesOfEmptyTables(
+      Connection connection, List<MappedTable> tables) throws SQLException {
+    List<MappedTable> unindexedTables = new ArrayList<>();
+    for (MappedTable table : tables) {
+      if (settings.createsTables()
+          && !SideTables.hasRows(connection, table)
+          && tryLock(connection, table.getSqlName())) {
+        OwnTables.dropIndexes(connection, settings.getSource(), table);
+        unindexedTables.add(table);
+      }
     }
-    copyRows(connection, loadNames, table);
-    for (String name : loadNames) {
-      checksums.addRows(Sql.of("({}) t", selectRows(name, table))).execute(connection);
-    }
-    if (rebuildsIndexes) {
-      OwnTables.createIndexes(connection, settings.getSource(), table.getMapping());
-    }
-    Sql.of("ANALYZE (SKIP_LOCKED) {}", table.getSqlName()).execute(connection);
+    return unindexedTables;
   }
 
-  void copyRows(Connection connection, List<String> loadNames, MappedTable table)
+  /**
+   * Inserts the rows of the loads into the owner's tables. A copy takes one statement, at whose end
+   * the foreign keys are checked, because adopted rows may reference each other in any direction.
+   */
+  void insertRows(
+      Connection connection, String importId, List<String> loadNames, List<MappedTable> tables)
       throws SQLException {
-    String columns = MappedTable.joinNames(table.listColumns());
+    List<Sql> inserts = new ArrayList<>();
+    for (MappedTable table : tables) {
+      new WriteChecks(settings, table).refuseRules().execute(connection);
+      List<MappedColumn> columns = new ArrayList<>(table.listColumns());
+      columns.removeAll(listGeneratedColumns(connection, table));
+      for (String name : loadNames) {
+        inserts.add(
+            Sql.of(
+                "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE {}",
+                table.getSqlName(),
+                MappedTable.joinNames(columns),
+                selectRows(name, table, columns)));
+      }
+    }
+    for (Sql statement : isCopy(importId) ? List.of(combineInserts(inserts)) : inserts) {
+      statement.execute(connection);
+    }
+    for (MappedTable table : tables) {
+      checkRows(connection, loadNames, table);
+    }
+  }
 
-    WriteChecks checks = new WriteChecks(settings, table);
-    checks.refuseRules().execute(connection);
+  private static Sql combineInserts(List<Sql> inserts) {
+    List<Sql> clauses = new ArrayList<>();
+    for (Sql insert : inserts) {
+      clauses.add(Sql.of("insert_{} AS ({})", clauses.size(), insert));
+    }
+    return Sql.of("WITH {} SELECT", Sql.join(", ", clauses));
+  }
+
+  /** Fails if a trigger or a generation expression has stored other values than the loads have. */
+  private void checkRows(Connection connection, List<String> loadNames, MappedTable table)
+      throws SQLException {
+    List<MappedColumn> generatedColumns = listGeneratedColumns(connection, table);
+    boolean hasTrigger = SideTables.hasBeforeRowTrigger(connection, table);
+    List<String> values = Lists.transform(table.listColumns(), column -> column.getValue("r"));
     for (String name : loadNames) {
-      Sql rows = selectRows(name, table);
-      Sql.of("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE {}", table.getSqlName(), columns, rows)
-          .execute(connection);
-      if (SideTables.hasBeforeRowTrigger(connection, table)) {
-        checks
-            .requireWritten(
-                Sql.of("({}) r", rows),
-                Lists.transform(table.listColumns(), column -> column.getValue("r")),
-                _ -> Sql.TRUE)
+      Sql rows = Sql.of("({}) r", selectRows(name, table, table.listColumns()));
+      for (MappedColumn column : generatedColumns) {
+        String message =
+            "field %s: its generated column computes another value than the loaded row has"
+                .formatted(column.getMapping().getQualifiedName());
+        Sql.of(
+                "SELECT {}({}) FROM {} LEFT JOIN {} t ON {} WHERE t.{} IS DISTINCT FROM r.{}",
+                settings.getSideTable(SideTables.RAISE_FUNCTION),
+                Sql.bind(message, "text"),
+                rows,
+                table.getSqlName(),
+                WriteChecks.matchKey(table, values),
+                column.getSqlName(),
+                column.getSqlName())
+            .execute(connection);
+      }
+      if (hasTrigger) {
+        new WriteChecks(settings, table)
+            .requireWritten(rows, values, _ -> Sql.TRUE)
             .execute(connection);
       }
     }
   }
 
-  private Sql selectRows(String loadName, MappedTable table) {
+  private Sql selectRows(String loadName, MappedTable table, List<MappedColumn> columns) {
     MappedColumn identity = table.getIdentity();
     return Sql.of(
         "SELECT {} FROM {} t WHERE {} IN (SELECT id FROM {})",
-        MappedTable.joinNames(table.listColumns()),
+        MappedTable.joinNames(columns),
         getRowTable(loadName, table.getMapping()),
         identity.toSideTableId(identity.getValue("t")),
         getIdTable(loadName));

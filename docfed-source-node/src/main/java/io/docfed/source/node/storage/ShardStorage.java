@@ -323,6 +323,7 @@ public final class ShardStorage implements AutoCloseable {
   public void deletePreviousStore() throws IOException {
     discardDirectory(previousDirectory);
     run(current -> current.store.deleteQuarantinedFiles());
+    run(current -> current.store.finishCatchUp());
   }
 
   @Override
