@@ -40,6 +40,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One test JVM in each module for every 16 cores. -->
+    <forkCount>0.0625C</forkCount>
     <!-- Records hold arrays on hot paths, and enum ordinals are wire tags. NestedInstanceOfConditions crashes on record patterns. -->
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:NestedInstanceOfConditions:OFF -XepOpt:NullAway:AnnotatedPackages=io.docfed -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
   </properties>
@@ -227,6 +229,9 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <properties>
+              <configurationParameters>junit.jupiter.execution.timeout.default = 20 m</configurationParameters>
+            </properties>
           </configuration>
         </plugin>
         <plugin>
@@ -247,6 +252,32 @@
   </build>
 
   <profiles>
+    <!-- Omits the tests that start a cluster or a database, and the long randomized ones. -->
+    <profile>
+      <id>quick</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.apache.maven.plugins</groupId>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <excludes>
+                <exclude>io/docfed/systemtests/**</exclude>
+                <exclude>io/docfed/capture/postgresql/**</exclude>
+                <exclude>io/docfed/commitlog/raft/**</exclude>
+                <exclude>io/docfed/source/node/*</exclude>
+                <exclude>io/docfed/store/mongodb/**</exclude>
+                <exclude>io/docfed/store/postgresql/**</exclude>
+                <exclude>io/docfed/view/node/**</exclude>
+                <exclude>**/*ConformanceTest</exclude>
+                <exclude>**/*FuzzTest</exclude>
+                <exclude>**/*$*</exclude>
+              </excludes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Spotless and Error Prone on all code, NullAway on the main source. -DskipLint turns them off. -->
     <profile>
       <id>lint</id>

@@ -10,8 +10,8 @@
   <description>Tests of whole federations, in one process and on real processes.</description>
 
   <properties>
-    <!-- One test JVM for every 8 cores: each class runs a cluster of its own. -->
-    <forkCount>0.125C</forkCount>
+    <!-- Ten test JVMs on 32 cores: each class runs a cluster of its own. -->
+    <forkCount>0.3125C</forkCount>
   </properties>
 
   <dependencies>
