@@ -27,15 +27,15 @@ import java.util.stream.Stream;
  */
 enum AmendmentStep {
   BEFORE_PREPARE("mediator", "source.client.RemoteSources", "prepare", false),
-  BEFORE_INTENT("source", "source.node.PrepareService", "saveBatch", false),
-  AFTER_INTENT("source", "source.node.Intents", "save", true),
+  BEFORE_INTENT("source", "source.node.prepare.PrepareService", "saveBatch", false),
+  AFTER_INTENT("source", "source.node.prepare.Intents", "save", true),
   BEFORE_COMMIT("mediator", "commitlog.client.CommitLogClient", "commitAmendments", false),
   BEFORE_LOG_APPEND("commit-log", "commitlog.raft.LogMember", "proposeCommand", false),
   BEFORE_LOG_APPLY("commit-log", "commitlog.raft.RaftStateMachine", "applyEntry", false),
   BEFORE_LOG_RESPONSE("commit-log", "commitlog.protocol.DecisionCodec", "encodeDecision", false),
   AFTER_COMMIT("mediator", "commitlog.protocol.DecisionCodec", "decodeDecision", false),
-  BEFORE_SOURCE_APPLY("source", "source.node.ReplayBatch", "applyTo", false),
-  AFTER_SOURCE_APPLY("source", "source.node.ReplayBatch", "applyTo", true);
+  BEFORE_SOURCE_APPLY("source", "source.node.apply.ReplayBatch", "applyTo", false),
+  AFTER_SOURCE_APPLY("source", "source.node.apply.ReplayBatch", "applyTo", true);
 
   private final String role;
   private final String className;
