@@ -105,6 +105,7 @@ public final class Transport implements AutoCloseable {
   /** Serves {@code routes} as {@code node}, on that node's host and port. */
   public RpcServer listen(Topology.Node node, Routes routes) throws IOException {
 
+    long delayNanos = ResponseDelay.readDelayNanos(node, System.getenv());
     ChannelGroup connections = new DefaultChannelGroup(eventLoops.next(), true);
     ChannelInitializer<Channel> initializer =
         new ChannelInitializer<>() {
@@ -112,6 +113,9 @@ public final class Transport implements AutoCloseable {
           protected void initChannel(Channel channel) {
             configureChannel(channel);
             connections.add(channel);
+            if (delayNanos > 0) {
+              channel.pipeline().addLast(new ResponseDelay(delayNanos));
+            }
             Credentials.Tls tls = credentials.getTls();
             if (tls != null) {
               channel.pipeline().addLast(TlsHandlers.createServerHandler(tls.server(), channel));

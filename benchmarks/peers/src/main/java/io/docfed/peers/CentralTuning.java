@@ -6,6 +6,7 @@ import io.docfed.benchmark.customs.CustomsGenerator;
 import io.docfed.benchmark.workload.QueryClass;
 import io.docfed.benchmark.workload.Search;
 import io.docfed.benchmark.workload.SearchGenerator;
+import io.docfed.benchmark.workload.SearchParameters;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +60,7 @@ final class CentralTuning {
 
   CentralTuning(Databases databases, CustomsGenerator data) {
     this.data = data;
-    SearchGenerator generator = new SearchGenerator(data, false);
+    SearchGenerator generator = new SearchGenerator(data, SearchParameters.STANDARD);
     SplittableRandom random = new SplittableRandom(TRIAL_SEED);
     Stream.generate(() -> generator.drawSearch(random))
         .limit(20_000)

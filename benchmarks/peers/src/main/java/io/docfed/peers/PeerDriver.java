@@ -15,6 +15,7 @@ import io.docfed.benchmark.report.RunReport;
 import io.docfed.benchmark.workload.QueryClass;
 import io.docfed.benchmark.workload.Search;
 import io.docfed.benchmark.workload.SearchGenerator;
+import io.docfed.benchmark.workload.SearchParameters;
 import io.docfed.peers.ArrivalSchedule.Arrival;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -77,7 +78,7 @@ final class PeerDriver {
     this.data = data;
     this.cpuMeter = cpuMeter;
     this.amendments = amendments;
-    searches = new SearchGenerator(data, false);
+    searches = new SearchGenerator(data, SearchParameters.STANDARD);
     random = new SplittableRandom(trafficSeed);
   }
 

@@ -79,7 +79,7 @@ public final class LoadDriver {
             MOCK_RUN_CONNECTION_COUNT,
             1,
             real.mix(),
-            real.uniformParameters(),
+            real.searchParameters(),
             real.useViews(),
             real.compression(),
             Duration.ofSeconds(1),

@@ -3,6 +3,7 @@ package io.docfed.benchmark.driver;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.docfed.benchmark.workload.Mix;
+import io.docfed.benchmark.workload.SearchParameters;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public record LoadSettings(
     int connectionCount,
     int threadCount,
     Mix mix,
-    boolean uniformParameters,
+    SearchParameters searchParameters,
     boolean useViews,
     Compression compression,
     Duration timeout,

@@ -19,7 +19,7 @@ record Workload(
         target,
         settings,
         data,
-        new SearchGenerator(data, settings.uniformParameters()),
+        new SearchGenerator(data, settings.searchParameters()),
         new AmendmentGenerator(data.getDossierCount(), journal.getLastUsedId()),
         journal);
   }

@@ -20,22 +20,25 @@ public final class SearchGenerator {
   private static final AliasTable CLASS_TABLE =
       new AliasTable(CLASSES.stream().mapToDouble(QueryClass::getPercent).toArray());
 
+  /** That of the carriers in the data. */
+  private static final double CARRIER_EXPONENT = 1.1;
+
   private final CustomsGenerator data;
+  private final SearchParameters parameters;
   private final ZipfDistribution carriers;
   private final ZipfDistribution ports;
   private final ZipfDistribution traders;
   private final ZipfDistribution codes;
   private final ZipfDistribution origins;
 
-  /**
-   * With {@code uniform}, carriers, ports, traders, codes and origins are uniform, not Zipf(1.0).
-   */
-  public SearchGenerator(CustomsGenerator data, boolean uniform) {
+  public SearchGenerator(CustomsGenerator data, SearchParameters parameters) {
     this.data = data;
-    double exponent = uniform ? 0 : 1;
+    this.parameters = parameters;
+    double exponent = parameters.isUniform() ? 0 : 1;
     carriers = new ZipfDistribution(CodeLists.CARRIERS.size(), exponent);
     ports = new ZipfDistribution(CodeLists.PORTS.size(), exponent);
-    traders = new ZipfDistribution(data.getTraderCount(), exponent);
+    traders =
+        new ZipfDistribution((long) (data.getTraderCount() * parameters.matchFactor()), exponent);
     codes = new ZipfDistribution(Nomenclature.CODE_COUNT, exponent);
     origins = new ZipfDistribution(CodeLists.COUNTRIES.size(), exponent);
   }
@@ -60,13 +63,29 @@ public final class SearchGenerator {
         queryClass,
         id,
         queryClass == QueryClass.LOOKUP && random.nextBoolean() ? data.generateMrn(id) : null,
-        CodeLists.CARRIERS.get(drawIndex(carriers, random)),
-        CodeLists.PORTS.get(drawIndex(ports, random)),
-        drawIndex(traders, random),
+        drawCarrier(random),
+        CodeLists.PORTS.get(parameters.scaleIndex(drawIndex(ports, random), 1)),
+        // The traders grow with the data set, so their frequencies fall about in proportion.
+        parameters.scaleIndex(drawIndex(traders, random), 1),
         CodeLists.selectElement(CodeLists.TRANSPORT_MODES, random.nextLong()),
-        new Search.Commodity(codePrefix, CodeLists.COUNTRIES.get(drawIndex(origins, random))),
-        drawLogUniform(1000, 100_000, random),
-        hasWindow ? drawWindow(random) : null);
+        new Search.Commodity(
+            codePrefix,
+            CodeLists.COUNTRIES.get(parameters.scaleIndex(drawIndex(origins, random), 1))),
+        drawThreshold(queryClass, random),
+        hasWindow ? drawWindow(queryClass, random) : null);
+  }
+
+  private String drawCarrier(RandomGenerator random) {
+    return CodeLists.CARRIERS.get(
+        parameters.scaleIndex(drawIndex(carriers, random), CARRIER_EXPONENT));
+  }
+
+  /** The threshold is the only selective parameter of a rare_inspection search. */
+  private long drawThreshold(QueryClass queryClass, RandomGenerator random) {
+    long threshold = drawLogUniform(1000, 100_000, random);
+    return queryClass == QueryClass.RARE_INSPECTION
+        ? (long) (threshold / parameters.matchFactor())
+        : threshold;
   }
 
   public Query drawQuery(Mix mix, RandomGenerator random) {
@@ -80,7 +99,10 @@ public final class SearchGenerator {
       case QueryClass queryClass -> drawSearch(queryClass, random);
       case QueryShape shape ->
           drawShapeSearch(
-              shape, drawSearch(QueryClass.TOP_VALUE, random), drawContainerNumber(random), random);
+              shape,
+              drawSearch(QueryClass.TRADER_HISTORY, random),
+              drawContainerNumber(random),
+              random);
     };
   }
 
@@ -93,7 +115,7 @@ public final class SearchGenerator {
         CodeLists.selectElement(CodeLists.TAX_TYPES, random.nextLong()),
         CodeLists.selectElement(CodeLists.LABS, random.nextLong()),
         CodeLists.selectElement(CodeLists.TEST_TYPES, random.nextLong()),
-        CodeLists.CARRIERS.get(drawIndex(carriers, random)),
+        drawCarrier(random),
         containerNumber);
   }
 
@@ -107,8 +129,12 @@ public final class SearchGenerator {
         .orElse("");
   }
 
-  private static Search.Window drawWindow(RandomGenerator random) {
+  /** The window is the only parameter of a top_value search. */
+  private Search.Window drawWindow(QueryClass queryClass, RandomGenerator random) {
     long length = drawLogUniform(7 * DAY_SECONDS, 1096 * DAY_SECONDS, random);
+    if (queryClass == QueryClass.TOP_VALUE) {
+      length = Math.min((long) (length * parameters.matchFactor()), END_TIME - START_TIME - 1);
+    }
     long end = random.nextBoolean() ? END_TIME : random.nextLong(START_TIME + length, END_TIME);
     return new Search.Window(end - length, end);
   }

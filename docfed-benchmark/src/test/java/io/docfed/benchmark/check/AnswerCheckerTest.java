@@ -11,6 +11,7 @@ import io.docfed.benchmark.customs.DossierJson;
 import io.docfed.benchmark.workload.QueryClass;
 import io.docfed.benchmark.workload.Search;
 import io.docfed.benchmark.workload.SearchGenerator;
+import io.docfed.benchmark.workload.SearchParameters;
 import java.io.ByteArrayInputStream;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -27,7 +28,7 @@ class AnswerCheckerTest {
   private static final CustomsGenerator DATA = new CustomsGenerator(3, 100_000);
   private static final ReferenceEvaluator REFERENCE = new ReferenceEvaluator(DATA, List.of());
 
-  private final SearchGenerator searches = new SearchGenerator(DATA, false);
+  private final SearchGenerator searches = new SearchGenerator(DATA, SearchParameters.STANDARD);
   private final SplittableRandom random = new SplittableRandom(1);
   private final AnswerChecker checker = new AnswerChecker(DATA);
 
@@ -122,7 +123,7 @@ class AnswerCheckerTest {
   @Test
   void skipsComparisonThatExceedsTheTimeBudget() {
     CustomsGenerator data = new CustomsGenerator(1, 3_000_000_000L);
-    SearchGenerator searches = new SearchGenerator(data, true);
+    SearchGenerator searches = new SearchGenerator(data, new SearchParameters(true, 1));
     SplittableRandom random = new SplittableRandom(1);
     Search search =
         Stream.generate(() -> searches.drawSearch(random))

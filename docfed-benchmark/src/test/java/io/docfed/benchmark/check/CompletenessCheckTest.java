@@ -15,6 +15,7 @@ import io.docfed.benchmark.workload.RevisedDossier;
 import io.docfed.benchmark.workload.Revision;
 import io.docfed.benchmark.workload.SearchGenerator;
 import io.docfed.benchmark.workload.SearchKind;
+import io.docfed.benchmark.workload.SearchParameters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -117,7 +118,8 @@ class CompletenessCheckTest {
 
   /** The answer is from an old snapshot, which the comparison has to ask for. */
   private CheckResult runCrossCheck(Consumer<ArrayNode> fault) throws IOException {
-    Query query = new SearchGenerator(DATA, false).drawQuery(QueryClass.LOOKUP, random);
+    Query query =
+        new SearchGenerator(DATA, SearchParameters.STANDARD).drawQuery(QueryClass.LOOKUP, random);
     QuerySender sender = createSender(fault);
     byte[] body = sender.sendQuery(query, true, 100L);
     CrossChecker checker = new CrossChecker(1);
@@ -158,7 +160,7 @@ class CompletenessCheckTest {
   }
 
   private static ProbeGenerator createProbes(CustomsGenerator data) {
-    return new ProbeGenerator(data, new SearchGenerator(data, false));
+    return new ProbeGenerator(data, new SearchGenerator(data, SearchParameters.STANDARD));
   }
 
   private static ReferenceEvaluator createAmendedCluster() {

@@ -15,6 +15,7 @@ import io.docfed.benchmark.workload.RevisedDossier;
 import io.docfed.benchmark.workload.Revision;
 import io.docfed.benchmark.workload.Search;
 import io.docfed.benchmark.workload.SearchGenerator;
+import io.docfed.benchmark.workload.SearchParameters;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -75,7 +76,7 @@ class ReferenceEvaluatorTest {
             .filter(commit -> commit.amendment().kind() == Amendment.Kind.CREATE)
             .toList();
     ReferenceEvaluator evaluator = new ReferenceEvaluator(data, creations);
-    SearchGenerator searches = new SearchGenerator(data, false);
+    SearchGenerator searches = new SearchGenerator(data, SearchParameters.STANDARD);
     for (int trial = 0; trial < 400; trial++) {
       Search search = searches.drawSearch(random);
       if (search.queryClass() != QueryClass.COUNT_BY_PORT) {

@@ -14,6 +14,7 @@ import io.docfed.benchmark.report.Outcome;
 import io.docfed.benchmark.report.RunReport;
 import io.docfed.benchmark.workload.Amendment;
 import io.docfed.benchmark.workload.Mix;
+import io.docfed.benchmark.workload.SearchParameters;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -216,7 +217,7 @@ class LoadDriverTest {
             60,
             2,
             Mix.STANDARD,
-            false,
+            SearchParameters.STANDARD,
             true,
             Compression.ZSTD,
             Duration.ofSeconds(3),

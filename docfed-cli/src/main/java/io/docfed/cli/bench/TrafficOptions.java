@@ -4,6 +4,7 @@ import io.docfed.benchmark.driver.Compression;
 import io.docfed.benchmark.driver.LoadSettings;
 import io.docfed.benchmark.driver.Target;
 import io.docfed.benchmark.workload.Mix;
+import io.docfed.benchmark.workload.SearchParameters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,13 @@ final class TrafficOptions {
       description =
           "Draw carriers, ports, traders, codes and origins uniformly instead of Zipf(1.0).")
   private boolean uniform;
+
+  @Option(
+      names = "--match-factor",
+      paramLabel = "F",
+      description =
+          "Draw less selective parameters, so that searches match as in F times as many dossiers.")
+  private double matchFactor = 1;
 
   @Option(names = "--no-views", description = "Answer searches from the sources alone.")
   private boolean noViews;
@@ -148,7 +156,7 @@ final class TrafficOptions {
         connectionCount,
         threadCount,
         mixes.get(Math.min(runIndex, mixes.size() - 1)),
-        uniform,
+        new SearchParameters(uniform, matchFactor),
         !noViews,
         compression != null ? compression : Compression.chooseDefault(target.mediators()),
         Duration.ofSeconds(timeoutSeconds),

@@ -33,11 +33,17 @@ public record BuildSettings(
   /** A thread holds four batches, each of which may exceed its limit by half. */
   private static final int BATCH_HEAP_DIVISOR = 16;
 
+  /**
+   * Fixes the documents in a slice. Small slices only slow searches down, so it is unset, except to
+   * give a small data set the slice count of a large one: see journal/scale-model.md.
+   */
+  private static final String SLICE_SIZE_PROPERTY = "docfed.view.slice_documents";
+
   public static BuildSettings createDefault() {
     Runtime runtime = Runtime.getRuntime();
     return new BuildSettings(
-        1 << 20,
-        4 << 20,
+        Integer.getInteger(SLICE_SIZE_PROPERTY, 1 << 20),
+        Integer.getInteger(SLICE_SIZE_PROPERTY, 4 << 20),
         Math.clamp(
             Math.round((double) runtime.maxMemory() / HEAP_BYTES_PER_THREAD),
             1,
