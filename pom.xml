@@ -21,6 +21,7 @@
     <module>docfed-storage</module>
     <module>docfed-commit-log-client</module>
     <module>docfed-commit-log</module>
+    <module>docfed-definition</module>
     <module>docfed-source</module>
     <module>docfed-source-node</module>
     <module>docfed-store-embedded</module>

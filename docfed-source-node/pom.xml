@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.docfed</groupId>
-      <artifactId>docfed-commit-log-client</artifactId>
+      <artifactId>docfed-definition</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -31,6 +30,11 @@ public interface CommitLog extends AutoCloseable {
   /** How often an importer calls {@link #renewImportLease}. */
   Duration IMPORT_RENEWAL_INTERVAL = Duration.ofSeconds(5);
 
+  /**
+   * The version that precedes every commit. It is in the metadata, and has no commit of its own.
+   */
+  long INITIAL_DEFINITION_VERSION = 1;
+
   /** A metadata key with this prefix keeps its first value. */
   String WRITE_ONCE_PREFIX = "write-once/";
 
@@ -39,6 +43,8 @@ public interface CommitLog extends AutoCloseable {
    * one quorum read, which starts after all of them have called.
    *
    * @throws LogDivergedException if the log lacks a commit that this client has seen
+   * @throws io.docfed.model.DefinitionChangedException if the client is bound to an earlier
+   *     definition than the head's. {@link #readCommits} throws it too
    */
   LogHead readHead(Deadline deadline);
 
@@ -110,13 +116,14 @@ public interface CommitLog extends AutoCloseable {
   CaptureState readCaptureState(String sourceName, Deadline deadline);
 
   /**
-   * Commits version {@code expectedVersion + 1} of the cluster definition, or returns Conflict if
-   * expectedVersion is not the current one. It is also a {@linkplain #commitFence fence}.
+   * Commits a version of the cluster definition, which is also a {@linkplain #commitFence fence}.
+   * Returns Conflict unless the previous version is the current one and the precondition is met.
+   * Idempotent for equal bytes.
    *
-   * @param shardNames the shards that receive the commit. It becomes their last commit
+   * @param version above {@link #INITIAL_DEFINITION_VERSION}
    */
   Decision commitDefinition(
-      long expectedVersion, byte[] definition, Set<String> shardNames, Deadline deadline);
+      long version, byte[] definition, DefinitionPrecondition precondition, Deadline deadline);
 
   /** Returns a version of the definition, or null if it had not committed before the call. */
   Commit.@Nullable DefinitionChange readDefinition(long version, Deadline deadline);

@@ -8,7 +8,8 @@ import io.docfed.model.change.Snapshot;
  * @param horizon the oldest readable snapshot. Nothing prepared at an older one can commit
  * @param epoch grows with each abort. A request reads it once, and all its retries carry it
  * @param metadataVersion grows with each write to the metadata
- * @param definitionVersion that of the last {@link Commit.DefinitionChange}, or 0
+ * @param definitionVersion that of the last {@link Commit.DefinitionChange}, or {@link
+ *     CommitLog#INITIAL_DEFINITION_VERSION}
  */
 public record LogHead(
     Snapshot snapshot,

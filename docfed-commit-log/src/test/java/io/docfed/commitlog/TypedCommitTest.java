@@ -17,7 +17,6 @@ import io.docfed.model.value.Row;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TypedCommitTest {
@@ -127,19 +126,35 @@ class TypedCommitTest {
   }
 
   @Test
-  void definitionReplacesOnlyTheExpectedVersionAndConflictsWithEveryWrite() {
-    assertThat(commitDefinition(0, 10)).isEqualTo(new Decision.Accepted(1));
+  void definitionReplacesOnlyThePreviousVersionAndConflictsWithEveryWrite() {
+    assertThat(commitDefinition(2, 10)).isEqualTo(new Decision.Accepted(1));
     LogHead head = log.readHead(NO_DEADLINE);
-    assertThat(commitDefinition(0, 11)).isEqualTo(CONFLICT);
-    assertThat(commitDefinition(2, 12)).isEqualTo(CONFLICT);
-    assertThat(commitDefinition(1, 13)).isEqualTo(new Decision.Accepted(2));
+    assertThat(commitDefinition(2, 10)).isEqualTo(new Decision.Duplicate(0, 1));
+    assertThat(commitDefinition(2, 11)).isEqualTo(CONFLICT);
+    assertThat(commitDefinition(4, 12)).isEqualTo(CONFLICT);
+    assertThat(commitDefinition(3, 13)).isEqualTo(new Decision.Accepted(2));
 
     assertThat(commitAt(head, "east")).isEqualTo(CONFLICT);
-    assertThat(log.readHead(NO_DEADLINE).definitionVersion()).isEqualTo(2);
-    assertThat(log.readSnapshot(NO_DEADLINE).lastCommitByShard()).containsExactly(0, 2);
-    assertThat(log.readDefinition(1, NO_DEADLINE).definition()).containsExactly(10);
-    assertThat(log.readDefinition(2, NO_DEADLINE).definition()).containsExactly(13);
-    assertThat(log.readDefinition(3, NO_DEADLINE)).isNull();
+    assertThat(log.readHead(NO_DEADLINE).definitionVersion()).isEqualTo(3);
+    assertThat(log.readSnapshot(NO_DEADLINE).lastCommitByShard()).containsExactly(0, 0);
+    assertThat(log.readDefinition(2, NO_DEADLINE).definition()).containsExactly(10);
+    assertThat(log.readDefinition(3, NO_DEADLINE).definition()).containsExactly(13);
+    assertThat(log.readDefinition(4, NO_DEADLINE)).isNull();
+  }
+
+  @Test
+  void definitionIsRefusedAfterACommitThatItsValidationHasNotSeen() {
+    commitUpdate(log, "update", 1, "east");
+    log.commitTransaction(
+        createTransaction(createWrite("create", 2, Kind.CREATE, "west")), NO_DEADLINE);
+    commitUpdate(log, "another", 1, "east");
+
+    assertThat(commitDefinitionIf(DefinitionPrecondition.forIds(1))).isEqualTo(CONFLICT);
+    assertThat(commitDefinitionIf(DefinitionPrecondition.forShard("east", 2))).isEqualTo(CONFLICT);
+    assertThat(
+            commitDefinitionIf(
+                DefinitionPrecondition.forIds(2).and(DefinitionPrecondition.forShard("west", 2))))
+        .isEqualTo(new Decision.Accepted(4));
   }
 
   @Test
@@ -167,9 +182,13 @@ class TypedCommitTest {
             Commit.Capture.class, capture -> assertThat(capture.streamPosition()).isEqualTo(first));
   }
 
-  private Decision commitDefinition(long expectedVersion, int content) {
+  private Decision commitDefinition(long version, int content) {
     return log.commitDefinition(
-        expectedVersion, new byte[] {(byte) content}, Set.of("west"), NO_DEADLINE);
+        version, new byte[] {(byte) content}, DefinitionPrecondition.NONE, NO_DEADLINE);
+  }
+
+  private Decision commitDefinitionIf(DefinitionPrecondition precondition) {
+    return log.commitDefinition(2, new byte[1], precondition, NO_DEADLINE);
   }
 
   private Decision commitAt(LogHead head, String shardName) {

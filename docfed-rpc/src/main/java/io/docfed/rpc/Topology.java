@@ -34,6 +34,10 @@ public record Topology(List<Node> nodes) {
       checkArgument(shardIndex >= 0, "node %s: shard %s is negative", name, shardIndex);
       checkArgument(port > 0 && port < 65536, "node %s: port %s is not in 1..65535", name, port);
     }
+
+    public Node withAddressOf(Node other) {
+      return new Node(name, role, source, shardIndex, other.host, other.port);
+    }
   }
 
   public Topology {

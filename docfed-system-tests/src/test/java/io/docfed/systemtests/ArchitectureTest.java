@@ -27,6 +27,7 @@ class ArchitectureTest {
           "mediator",
           "store",
           "source",
+          "definition",
           "commitlog",
           "storage",
           "planner",

@@ -13,6 +13,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.io.ByteReader;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import java.time.Instant;
@@ -20,8 +21,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns records into commits, whose row changes are decoded or read from the log on demand. */
-record CommitDecoder(LogConnection connection) {
+/**
+ * Turns records into commits, whose row changes are decoded or read from the log on demand.
+ *
+ * @param schema if not null, the row changes lack the fields and collections that it has dropped
+ */
+record CommitDecoder(LogConnection connection, @Nullable Schema schema) {
   Commit decodeRecord(CommitRecord record) {
     return decodeBody(record.position(), Instant.ofEpochMilli(record.wallMillis()), record.body());
   }
@@ -95,6 +100,9 @@ record CommitDecoder(LogConnection connection) {
   private ShardChange loadChange(ChangePart part, long number) {
     DocumentChange change = readChange(part, number, Deadline.createUnlimited());
     List<RowChange> rows = new ArrayList<>(change.rows());
+    if (schema != null && schema.hasDroppedParts()) {
+      removeDroppedParts(rows, schema);
+    }
     rows.replaceAll(
         row ->
             row.fragmentIndex() != Schema.HEADER_INDEX
@@ -104,6 +112,22 @@ record CommitDecoder(LogConnection connection) {
                     assignVersion(row.before(), number - 1),
                     assignVersion(row.after(), number)));
     return new ShardChange(part.shardName(), new DocumentChange(change.id(), rows));
+  }
+
+  private static void removeDroppedParts(List<RowChange> rows, Schema schema) {
+    rows.removeIf(row -> schema.isDropped(row.fragmentIndex()));
+    rows.replaceAll(
+        row -> {
+          Fragment fragment = schema.findFragment(row.fragmentIndex());
+          Row before = row.before();
+          Row after = row.after();
+          return fragment == null || !fragment.hasDroppedFields()
+              ? row
+              : new RowChange(
+                  row.fragmentIndex(),
+                  before == null ? null : before.removeDroppedValues(fragment),
+                  after == null ? null : after.removeDroppedValues(fragment));
+        });
   }
 
   private static @Nullable Row assignVersion(@Nullable Row header, long version) {

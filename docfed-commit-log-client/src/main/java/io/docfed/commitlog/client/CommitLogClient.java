@@ -1,6 +1,7 @@
 package io.docfed.commitlog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.AmendmentBatch;
@@ -12,6 +13,7 @@ import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
@@ -29,6 +31,7 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.rpc.DefinitionBinding;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -38,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,6 +54,8 @@ final class CommitLogClient implements CommitLog {
 
   /** How often a caller that waits for another's read of the metadata checks its deadline. */
   private static final Duration METADATA_LOCK_TIMEOUT = Duration.ofMillis(50);
+
+  private static final Duration BINDING_POLL_INTERVAL = Duration.ofMillis(2);
 
   private record MetadataSnapshot(long version, Map<String, byte[]> entries) {}
 
@@ -64,12 +70,13 @@ final class CommitLogClient implements CommitLog {
   CommitLogClient(HeadTracker tracker, LogConnection connection) {
     this.tracker = tracker;
     this.connection = connection;
-    decoder = new CommitDecoder(connection);
+    decoder = new CommitDecoder(connection, tracker.getSchema());
   }
 
   @Override
   public LogHead readHead(Deadline deadline) {
     LogHead head = connection.readHead(deadline);
+    tracker.getBinding().checkCovers(head.definitionVersion());
     Consumer<Map<String, byte[]>> check = metadataCheck;
     if (check != null && head.metadataVersion() > checkedMetadataVersion) {
       check.accept(readMetadata(head, deadline).entries());
@@ -122,7 +129,7 @@ final class CommitLogClient implements CommitLog {
 
   @Override
   public LogHead getKnownHead() {
-    return tracker.getHead();
+    return tracker.getCoveredHead();
   }
 
   @Override
@@ -160,11 +167,26 @@ final class CommitLogClient implements CommitLog {
     if (page.end() == null) {
       throw new LogDivergedException(after, page.headNumber());
     }
+    awaitBinding(page.definitionVersion(), deadline);
     return new CommitPage(
         page.records().stream().map(decoder::decodeRecord).toList(),
         page.end(),
         page.horizon(),
         page.headNumber());
+  }
+
+  /** A follower whose node is unaffected by a new definition goes on within milliseconds. */
+  private void awaitBinding(long activeVersion, Deadline deadline) {
+    DefinitionBinding binding = tracker.getBinding();
+    if (binding.covers(activeVersion)) {
+      return;
+    }
+    binding.reportChange();
+    Deadline timeout = Deadline.afterMillis(Query.POLL_MILLIS);
+    while (!binding.covers(activeVersion) && !timeout.isExpired() && !deadline.isExpired()) {
+      LockSupport.parkNanos(BINDING_POLL_INTERVAL.toNanos());
+    }
+    binding.checkCovers(activeVersion);
   }
 
   @Override
@@ -206,14 +228,10 @@ final class CommitLogClient implements CommitLog {
 
   @Override
   public Decision commitDefinition(
-      long expectedVersion, byte[] definition, Set<String> shardNames, Deadline deadline) {
+      long version, byte[] definition, DefinitionPrecondition precondition, Deadline deadline) {
     return connection.propose(
         new Command.ChangeDefinition(
-            new CommitRecord.DefinitionChange(
-                expectedVersion + 1,
-                UUID.randomUUID().getLeastSignificantBits(),
-                definition,
-                shardNames)),
+            new CommitRecord.DefinitionChange(version, definition), precondition),
         deadline);
   }
 
@@ -360,7 +378,9 @@ final class CommitLogClient implements CommitLog {
   private long commitFence(Set<String> shardNames, Deadline deadline) {
     CommitRecord.Fence fence =
         new CommitRecord.Fence(
-            UUID.randomUUID().toString(), shardNames, IdRange.empty(tracker.getIdentityType()));
+            UUID.randomUUID().toString(),
+            shardNames,
+            IdRange.empty(requireNonNull(tracker.getSchema()).identityType()));
     // No commit follows this checkedSnapshot, so the log never rejects the fence.
     return commitBulkChange(fence, Long.MAX_VALUE, _ -> false, _ -> {}, deadline);
   }

@@ -15,7 +15,7 @@ public final class CommitLogs {
    * Returns a client of the cluster's log. It connects on first use, and never closes transport.
    */
   public static CommitLog connect(Federation federation, Topology topology, Transport transport) {
-    return connect(new HeadTracker(federation, true), topology, transport);
+    return connect(new HeadTracker(federation, true, transport.getBinding()), topology, transport);
   }
 
   /**
@@ -24,7 +24,12 @@ public final class CommitLogs {
    */
   public static CommitLog connectAsFollower(
       Federation federation, Topology topology, Transport transport) {
-    return connect(new HeadTracker(federation, false), topology, transport);
+    return connect(new HeadTracker(federation, false, transport.getBinding()), topology, transport);
+  }
+
+  /** Returns a client for the metadata and the definitions. Its snapshots have no shard. */
+  public static CommitLog connectWithoutFederation(Topology topology, Transport transport) {
+    return connect(new HeadTracker(null, false, transport.getBinding()), topology, transport);
   }
 
   private static CommitLog connect(HeadTracker tracker, Topology topology, Transport transport) {

@@ -10,34 +10,54 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.RecentChanges;
 import io.docfed.model.change.Snapshot;
-import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Schema;
+import io.docfed.rpc.DefinitionBinding;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The newest head that a client has read. Leaders send only the difference from it. */
 final class HeadTracker {
   private final Map<String, Integer> shardIndexes;
   private final List<String> removedSourceNames;
   private final boolean requiresAllShards;
-  private final DataType identityType;
+  private final @Nullable Schema schema;
+  private final DefinitionBinding binding;
   private volatile LogHead head;
+  private volatile LogHead coveredHead;
 
   /**
    * If requiresAllShards, a snapshot with a commit at a shard outside the federation is an error.
    */
-  HeadTracker(Federation federation, boolean requiresAllShards) {
+  HeadTracker(
+      @Nullable Federation federation, boolean requiresAllShards, DefinitionBinding binding) {
+    this.binding = binding;
     this.requiresAllShards = requiresAllShards;
-    removedSourceNames = federation.getRemovedSourceNames();
-    identityType = federation.getSchema().identityType();
+    removedSourceNames = federation == null ? List.of() : federation.getRemovedSourceNames();
+    schema = federation == null ? null : federation.getSchema();
     shardIndexes =
-        federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::index));
+        federation == null
+            ? Map.of()
+            : federation.getShards().stream()
+                .collect(Collectors.toMap(Shard::getName, Shard::index));
     head =
         new LogHead(new Snapshot(0, new long[shardIndexes.size()]), LogPosition.START, 0, 0, 0, 0);
+    coveredHead = head;
   }
 
-  DataType getIdentityType() {
-    return identityType;
+  /** Returns null for a client without a federation. */
+  @Nullable Schema getSchema() {
+    return schema;
+  }
+
+  DefinitionBinding getBinding() {
+    return binding;
+  }
+
+  /** Returns the newest head that the binding covered when it was read. */
+  LogHead getCoveredHead() {
+    return coveredHead;
   }
 
   LogHead getHead() {
@@ -68,6 +88,9 @@ final class HeadTracker {
             update.metadataVersion(),
             update.definitionVersion());
     head = next;
+    if (binding.covers(next.definitionVersion())) {
+      coveredHead = next;
+    }
     return next;
   }
 

@@ -4,6 +4,7 @@ import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.CaptureRequest;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.StreamPosition;
@@ -36,8 +37,9 @@ public sealed interface Command {
   record CommitBulkChange(long checkedSnapshot, CommitRecord.BulkChange change)
       implements Command {}
 
-  /** Commits a version of the definition, unless the previous version is not the current one. */
-  record ChangeDefinition(CommitRecord.DefinitionChange change) implements Command {}
+  /** Commits a version of the definition, if it follows the current one. */
+  record ChangeDefinition(CommitRecord.DefinitionChange change, DefinitionPrecondition precondition)
+      implements Command {}
 
   /** Raises the epoch of an amendment id that has not committed. */
   record Abort(String amendmentId) implements Command {}
@@ -85,9 +87,12 @@ public sealed interface Command {
         output.writeVarLong(checkedSnapshot);
         change.write(output);
       }
-      case ChangeDefinition(CommitRecord.DefinitionChange change) -> {
+      case ChangeDefinition(
+              CommitRecord.DefinitionChange change,
+              DefinitionPrecondition precondition) -> {
         output.writeByte(12);
         change.write(output);
+        precondition.write(output);
       }
       case Transact(TransactionRequest request) -> {
         output.writeByte(13);
@@ -167,7 +172,10 @@ public sealed interface Command {
       case 10 -> new DiscardChunks(Codecs.readList(input, ChangePart::read));
       case 11 ->
           new CommitBulkChange(input.readVarLong(), readBody(input, CommitRecord.BulkChange.class));
-      case 12 -> new ChangeDefinition(readBody(input, CommitRecord.DefinitionChange.class));
+      case 12 ->
+          new ChangeDefinition(
+              readBody(input, CommitRecord.DefinitionChange.class),
+              DefinitionPrecondition.read(input));
       case 13 ->
           new Transact(
               new TransactionRequest(

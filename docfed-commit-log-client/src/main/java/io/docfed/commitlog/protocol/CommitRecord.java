@@ -233,16 +233,11 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
     }
   }
 
-  /**
-   * See {@link io.docfed.commitlog.Commit.DefinitionChange}.
-   *
-   * @param changeId random, so that a repeated copy of an accepted command is recognized
-   */
-  public record DefinitionChange(
-      long version, long changeId, byte[] definition, Set<String> shardNames) implements Body {
+  /** See {@link io.docfed.commitlog.Commit.DefinitionChange}. */
+  public record DefinitionChange(long version, byte[] definition) implements Body {
     @Override
     public Set<String> getShardNames() {
-      return shardNames;
+      return Set.of();
     }
 
     @Override
@@ -254,9 +249,7 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
     public void write(ByteWriter output) {
       output.writeByte(DEFINITION_CHANGE_TAG);
       output.writeVarLong(version);
-      output.writeSignedVarLong(changeId);
       output.writeByteArray(definition);
-      writeNames(output, shardNames);
     }
   }
 
@@ -312,11 +305,7 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
           new Baseline(
               input.readString(), input.readString(), input.readByteArray(), IdRange.read(input));
       case DEFINITION_CHANGE_TAG ->
-          new DefinitionChange(
-              input.readVarLong(),
-              input.readSignedVarLong(),
-              input.readByteArray(),
-              readNames(input));
+          new DefinitionChange(input.readVarLong(), input.readByteArray());
       case CAPTURE_TAG ->
           new Capture(
               input.readString(), StreamPosition.read(input), DocumentWrite.readList(input));

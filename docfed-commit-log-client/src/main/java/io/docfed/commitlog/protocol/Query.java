@@ -63,7 +63,11 @@ public sealed interface Query<R> {
       implements Query<Commits.Page> {
     /** The answer. Its end is null if the log does not contain the requested position. */
     public record Page(
-        long headNumber, long horizon, List<CommitRecord> records, @Nullable LogPosition end) {}
+        long headNumber,
+        long horizon,
+        long definitionVersion,
+        List<CommitRecord> records,
+        @Nullable LogPosition end) {}
 
     @Override
     public void write(ByteWriter output) {
@@ -84,9 +88,11 @@ public sealed interface Query<R> {
     public Page readAnswer(ByteReader input) {
       long headNumber = input.readVarLong();
       long horizon = input.readVarLong();
+      long definitionVersion = input.readVarLong();
       return input.readBoolean()
-          ? new Page(headNumber, horizon, readRecords(input), LogPosition.read(input))
-          : new Page(headNumber, horizon, List.of(), null);
+          ? new Page(
+              headNumber, horizon, definitionVersion, readRecords(input), LogPosition.read(input))
+          : new Page(headNumber, horizon, definitionVersion, List.of(), null);
     }
   }
 

@@ -112,6 +112,7 @@ public final class ArchiveAnswers {
     LogPosition head = archive.getState().getPosition();
     output.writeVarLong(head.number());
     output.writeVarLong(archive.getState().getHorizon());
+    output.writeVarLong(archive.getState().getDefinitionVersion());
     boolean containsPosition = archive.contains(query.after());
     output.writeBoolean(containsPosition);
     if (containsPosition) {

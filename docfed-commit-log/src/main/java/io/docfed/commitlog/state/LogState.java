@@ -1,6 +1,7 @@
 package io.docfed.commitlog.state;
 
 import com.google.common.primitives.Longs;
+import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
@@ -19,7 +20,7 @@ public final class LogState {
   LogPosition position = LogPosition.START;
   long epoch;
   long metadataVersion;
-  long definitionVersion;
+  long definitionVersion = CommitLog.INITIAL_DEFINITION_VERSION;
 
   /** The last commit that lists no documents. */
   long lastBulkChange;
@@ -139,7 +140,9 @@ public final class LogState {
     List<byte[]> lastDefinition =
         store.scanKeys(Table.DEFINITIONS.getStartKey(), Table.DEFINITIONS.getEndKey(), true, 1);
     state.definitionVersion =
-        lastDefinition.isEmpty() ? 0 : Table.getFirstNumber(lastDefinition.getFirst());
+        lastDefinition.isEmpty()
+            ? CommitLog.INITIAL_DEFINITION_VERSION
+            : Table.getFirstNumber(lastDefinition.getFirst());
     Archive archive = new Archive(store, state);
     state.lastCommitByShard = archive.readTable(Table.SHARD_HEADS, Longs::fromByteArray);
     return state;

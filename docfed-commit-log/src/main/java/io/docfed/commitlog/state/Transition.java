@@ -11,6 +11,7 @@ import io.docfed.commitlog.CaptureState;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.TransactionRequest;
@@ -65,8 +66,8 @@ final class Transition {
       case Command.Amend(AmendmentBatch batch) -> commitTransactions(batch.listTransactions());
       case Command.Transact(TransactionRequest request) -> commitTransactions(List.of(request));
       case Command.Capture(CaptureRequest request) -> commitCapture(request);
-      case Command.ChangeDefinition(CommitRecord.DefinitionChange change) ->
-          commitDefinition(change);
+      case Command.ChangeDefinition request ->
+          commitDefinition(request.change(), request.precondition());
       case Command.Upload upload -> storeChunk(upload);
       case Command.DiscardChunks(List<ChangePart> chunks) -> discardChunks(chunks);
       case Command.CommitBulkChange request -> commitBulkChange(request);
@@ -207,14 +208,17 @@ final class Transition {
     return new Decision.Accepted(lastCommit);
   }
 
-  private Decision commitDefinition(CommitRecord.DefinitionChange change) {
+  private Decision commitDefinition(
+      CommitRecord.DefinitionChange change, DefinitionPrecondition precondition) {
     long existing = archive.findDefinition(change.version());
     if (existing != 0
         && archive.readRecord(existing).body() instanceof CommitRecord.DefinitionChange other
-        && other.changeId() == change.changeId()) {
+        && Arrays.equals(other.definition(), change.definition())) {
       return new Decision.Duplicate(0, existing);
     }
-    if (change.version() != state.definitionVersion + 1) {
+    if (change.version() != state.definitionVersion + 1
+        || !precondition.isMet(
+            Math.max(state.lastBulkChange, state.lastCreate), state.lastCommitByShard)) {
       return new Decision.Conflict();
     }
     long number = appendBulkChange(change);

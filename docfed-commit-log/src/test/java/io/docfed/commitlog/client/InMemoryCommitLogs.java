@@ -2,6 +2,7 @@ package io.docfed.commitlog.client;
 
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.Federation;
+import io.docfed.rpc.DefinitionBinding;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -16,7 +17,8 @@ public final class InMemoryCommitLogs {
 
   /** As {@link #create(Federation)}, with the monotonic clock that moves the horizon. */
   public static CommitLog create(Federation federation, LongSupplier monotonicMillis) {
-    HeadTracker tracker = new HeadTracker(federation, true);
+    HeadTracker tracker =
+        new HeadTracker(federation, true, DefinitionBinding.of(DefinitionBinding.UNBOUND_VERSION));
     return new CommitLogClient(tracker, new LocalConnection(tracker, monotonicMillis));
   }
 }

@@ -3,9 +3,12 @@ package io.docfed.model.catalog;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of one fragment that a source holds.
@@ -18,6 +21,31 @@ import java.util.List;
 public record FragmentView(Fragment fragment, List<Field> fields, List<FieldFilter> selection) {
   public static FragmentView of(Fragment fragment) {
     return new FragmentView(fragment, fragment.fields(), List.of());
+  }
+
+  /**
+   * Returns this view of an earlier version over the fields of {@code schema}, without the dropped
+   * ones and their filters. Returns null if nothing of it remains.
+   */
+  public @Nullable FragmentView findCounterpart(Schema schema) {
+    List<Field> kept =
+        fields.stream().flatMap(field -> Stream.ofNullable(schema.findCounterpart(field))).toList();
+    return kept.isEmpty()
+        ? null
+        : new FragmentView(
+            schema.getFragment(fragment.index()),
+            kept,
+            selection.stream()
+                .flatMap(
+                    filter ->
+                        Stream.ofNullable(schema.findCounterpart(filter.field()))
+                            .map(filter::withField))
+                .toList());
+  }
+
+  /** Returns whether this view selects every row that {@code other} does. */
+  public boolean coversRowsOf(FragmentView other) {
+    return new Atom(fragment, other.selection).implies(new Atom(fragment, selection));
   }
 
   public boolean selects(Row row) {

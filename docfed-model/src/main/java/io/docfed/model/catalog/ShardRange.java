@@ -1,5 +1,6 @@
 package io.docfed.model.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public record ShardRange(
   }
 
   /** Returns the number of shards in this range and all earlier ones. */
+  @JsonIgnore
   public int getEndShardNumber() {
     return firstShardNumber + shardCount;
   }

@@ -9,6 +9,7 @@ import io.docfed.model.value.Row;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,27 @@ public record Source(
 
   public boolean isLive() {
     return mode == SourceMode.LIVE;
+  }
+
+  /** Returns the settings of the system that holds the rows: for a live source, the owner's. */
+  public StoreConfig getDatabase() {
+    return capture == null ? store : capture.database();
+  }
+
+  /** Returns this source with other options for its {@linkplain #getDatabase database}. */
+  public Source withDatabaseOptions(Map<String, Object> options) {
+    StoreConfig old = getDatabase();
+    StoreConfig database =
+        new StoreConfig(old.type(), old.compositeIndexes(), old.storedSums(), options);
+    return new Source(
+        name,
+        views,
+        capabilities,
+        mode,
+        ranges,
+        replicaCount,
+        capture == null ? database : store,
+        capture == null ? null : new CaptureConfig(database, capture.maxStaleness()));
   }
 
   public Source withViews(List<FragmentView> newViews) {

@@ -81,6 +81,12 @@ public record DataType(Kind kind, int precision, int scale) {
     return kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
   }
 
+  /** Returns whether every stored value of this type is the same value of {@code wider}. */
+  public boolean widensTo(DataType wider) {
+    return (kind == Kind.INTEGER && wider.kind == Kind.BIGINT)
+        || (kind == wider.kind && scale == wider.scale && precision <= wider.precision);
+  }
+
   public boolean isText() {
     return kind == Kind.VARCHAR;
   }

@@ -72,6 +72,11 @@ public record Schema(
     return fragment == null ? null : fragment.findField(field.index());
   }
 
+  /** Returns whether that index belongs to a dropped collection. */
+  public boolean isDropped(int fragmentIndex) {
+    return fragmentIndex < fragmentIndexCount && findFragment(fragmentIndex) == null;
+  }
+
   /** Returns whether a field or a collection was dropped. */
   public boolean hasDroppedParts() {
     return fragments.size() < fragmentIndexCount

@@ -12,6 +12,15 @@ import org.jspecify.annotations.Nullable;
 public sealed interface FieldFilter {
   Field field();
 
+  /** Returns the same condition on another field, whose values are stored alike. */
+  default FieldFilter withField(Field other) {
+    return switch (this) {
+      case In in -> new In(other, in.values());
+      case Range range -> new Range(other, range.min(), range.max());
+      case Prefix prefix -> new Prefix(other, prefix.prefix());
+    };
+  }
+
   /** Returns the capability that a source needs for this filter. */
   Operator getOperator();
 

@@ -1,0 +1,14 @@
+package io.docfed.definition;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+
+/**
+ * The announcement of a change in progress. It lets added nodes start and the console show the
+ * change, and decides nothing: the expiry may use any clock.
+ */
+public record Proposal(ClusterDefinition definition, long expiryMillis) {
+  @JsonIgnore
+  public String getId() {
+    return definition.origin().proposalId();
+  }
+}

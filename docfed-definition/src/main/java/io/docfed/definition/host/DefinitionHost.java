@@ -1,0 +1,209 @@
+package io.docfed.definition.host;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.ClusterFiles;
+import io.docfed.definition.DefinitionLog;
+import io.docfed.definition.LocalSettings;
+import io.docfed.definition.NodeDefinition;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.rpc.Credentials;
+import io.docfed.rpc.DefinitionBinding;
+import io.docfed.rpc.Routes;
+import io.docfed.rpc.RpcServer;
+import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The part of a node that outlives the versions of the definition: its listening socket, its event
+ * loops, and the thread that follows the versions and has the node switch to the newest.
+ */
+public final class DefinitionHost implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DefinitionHost.class);
+
+  /** A call or a commit of a later version wakes the thread, so this matters only when idle. */
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+  /** The node's role. Its methods run on the host's thread. */
+  public interface Role {
+    /**
+     * Brings the node to the active definition. Runs again at every poll, also with the same
+     * instance, and after a DocfedException.
+     *
+     * @return whether the node has reached it, so that the next poll need not follow soon
+     */
+    boolean switchTo(NodeDefinition active) throws IOException;
+  }
+
+  /**
+   * What a node needs to start.
+   *
+   * @param settings its topology has the node
+   */
+  public record Bootstrap(
+      String nodeName,
+      LocalSettings settings,
+      Credentials credentials,
+      DefinitionLog.MigrationCheck migrationCheck) {
+    public Topology.Node getNode() {
+      return settings.topology().getNode(nodeName);
+    }
+  }
+
+  private final Bootstrap bootstrap;
+  private final Transport transport;
+  private final DefinitionLog definitions;
+  private final CallGate gate;
+  private final Deadline lifetime = Deadline.createUnlimited();
+  private final Semaphore wakeUps = new Semaphore(0);
+  private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+  private @Nullable RpcServer server;
+  private @Nullable Thread thread;
+  private @Nullable NodeDefinition active;
+
+  /** {@code isWriteMethod} tests the RPC methods that only the node's own version may call. */
+  public DefinitionHost(Bootstrap bootstrap, int eventLoopCount, IntPredicate isWriteMethod) {
+    this.bootstrap = bootstrap;
+    transport = new Transport(bootstrap.credentials(), eventLoopCount);
+    definitions =
+        new DefinitionLog(
+            CommitLogs.connectWithoutFederation(bootstrap.settings().topology(), transport));
+    gate = new CallGate(bootstrap.nodeName(), isWriteMethod, this::wakeUp);
+  }
+
+  /** Listens, and follows the definition. {@code ownRoutes} answer whatever the version is. */
+  public void start(Routes ownRoutes, Role role) throws IOException {
+    server = transport.listen(bootstrap.getNode(), ownRoutes.setFallback(gate::admit));
+    thread = Thread.ofPlatform().daemon().name("definition").start(() -> followVersions(role));
+  }
+
+  public Transport getTransport() {
+    return transport;
+  }
+
+  public DefinitionLog getDefinitions() {
+    return definitions;
+  }
+
+  public CallGate getGate() {
+    return gate;
+  }
+
+  /** Returns a future that completes if the node cannot run any definition, and should exit. */
+  public CompletableFuture<IOException> getFailure() {
+    return failure;
+  }
+
+  /** Returns the transport for the runtime of one version. */
+  public Transport bindTransport(long version) {
+    return transport.bindTo(new DefinitionBinding(version, this::wakeUp));
+  }
+
+  public NodeDefinition resolve(ClusterDefinition definition) {
+    return definitions.resolve(definition, bootstrap.settings(), lifetime);
+  }
+
+  /** Holds all calls, also the running ones, which the next runtime then answers. */
+  public void suspendCalls() {
+    gate.setPhase(CallAdmission.Phase.SWITCHING);
+    requireNonNull(server).restartCalls();
+  }
+
+  /** Has the thread call its role soon. Does not block. */
+  public void wakeUp() {
+    wakeUps.release();
+  }
+
+  private void followVersions(Role role) {
+    String lastProblem = "";
+    while (!lifetime.isCancelled()) {
+      boolean isCurrent = false;
+      try {
+        isCurrent = role.switchTo(readActive());
+      } catch (DocfedException e) {
+        if (!e.getMessage().equals(lastProblem) && !lifetime.isCancelled()) {
+          lastProblem = e.getMessage();
+          LOG.info("Cannot follow the cluster definition yet: {}", lastProblem);
+        }
+      } catch (IOException | RuntimeException | Error e) {
+        LOG.error("Node {} cannot run the cluster definition", bootstrap.nodeName(), e);
+        gate.close(String.valueOf(e.getMessage()));
+        failure.complete(
+            e instanceof IOException cause ? cause : new IOException(e.getMessage(), e));
+        return;
+      }
+      Duration interval = isCurrent ? POLL_INTERVAL : RETRY_INTERVAL;
+      if (Uninterruptibles.tryAcquireUninterruptibly(wakeUps, interval)) {
+        wakeUps.drainPermits();
+      }
+    }
+  }
+
+  /** Skips the versions between the node's and the newest. */
+  private NodeDefinition readActive() {
+    NodeDefinition known = active;
+    if (known != null
+        && known.getVersion()
+            == definitions.getCommitLog().readHead(lifetime).definitionVersion()) {
+      return known;
+    }
+    ClusterFiles files = bootstrap.settings().files();
+    ClusterDefinition definition =
+        files == null
+            ? definitions.findActive(lifetime)
+            : definitions.readOrInitialize(files, bootstrap.migrationCheck(), lifetime);
+    if (definition == null) {
+      throw new DocfedException(
+          ErrorCode.COMMIT_LOG_UNAVAILABLE,
+          "the commit log has no definition yet, and this node has no federation file");
+    }
+    if (known == null
+        && files != null
+        && !files.federationText().equals(definition.federationText())) {
+      LOG.warn(
+          "The federation file differs from version {} of the cluster definition, which this node runs. An edit takes effect with `docfed cluster apply`",
+          definition.version());
+    }
+    NodeDefinition resolved = resolve(definition);
+    active = resolved;
+    return resolved;
+  }
+
+  /** Stops following, and returns once the role's methods no longer run. */
+  public void stopFollowing() {
+    lifetime.cancel();
+    wakeUp();
+    if (thread != null) {
+      Uninterruptibles.joinUninterruptibly(thread);
+    }
+  }
+
+  public Deadline getLifetime() {
+    return lifetime;
+  }
+
+  @Override
+  public void close() {
+    stopFollowing();
+    if (server != null) {
+      server.close();
+    }
+    definitions.getCommitLog().close();
+    transport.close();
+  }
+}

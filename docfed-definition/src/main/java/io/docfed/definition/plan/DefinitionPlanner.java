@@ -1,0 +1,236 @@
+package io.docfed.definition.plan;
+
+import static io.docfed.definition.plan.Step.Effect.COMPATIBLE;
+import static io.docfed.definition.plan.Step.Effect.DISCARDS_DATA;
+import static io.docfed.definition.plan.Step.Effect.INCOMPATIBLE;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.ClusterFiles;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.SourceMode;
+import io.docfed.model.config.ConfigException;
+import io.docfed.model.config.ConfigNode;
+import io.docfed.model.config.FederationLoader;
+import io.docfed.model.config.StoredLayout;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
+import io.docfed.rpc.Topology;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/** Plans changes of one active definition, without I/O. Every refusal is a ConfigException. */
+public final class DefinitionPlanner {
+  private final ClusterDefinition active;
+  private final Federation before;
+  private final Predicate<Shard> hasCommits;
+
+  /** {@code hasCommits} tests the shards of the active definition. */
+  public DefinitionPlanner(ClusterDefinition active, Predicate<Shard> hasCommits) {
+    this.active = active;
+    this.hasCommits = hasCommits;
+    before = active.createFederation();
+  }
+
+  /** Returns an edited federation file with the layout that continues the active one. */
+  public String continueLayout(String fileName, String text) {
+    return continueLayout(fileName, text, StoredLayout.of(before));
+  }
+
+  /** Returns the federation file of an earlier version, unless it has what was discarded since. */
+  public String continueLayout(ClusterDefinition earlier) {
+    Federation federation = earlier.createFederation();
+    String refusal = "version " + earlier.version() + " cannot be applied again, because ";
+    for (Fragment fragment : federation.getSchema().fragments()) {
+      for (Field field : fragment.fields()) {
+        if (before.getSchema().findCounterpart(field) == null) {
+          throw new ConfigException(
+              refusal + "the values of " + fragment + "." + field + " were discarded since");
+        }
+      }
+    }
+    for (String name : before.getRemovedSourceNames()) {
+      if (federation.findSource(name) != null) {
+        throw new ConfigException(refusal + "source " + name + " was removed since");
+      }
+    }
+    return continueLayout(
+        "version " + earlier.version(),
+        earlier.federationText(),
+        StoredLayout.of(federation).padTo(StoredLayout.of(before)));
+  }
+
+  private String continueLayout(String fileName, String text, StoredLayout layout) {
+    Set<String> keptNames = ConfigNode.parse(fileName, text).getMap("sources").keySet();
+    List<String> removedNames = new ArrayList<>(layout.removedSources());
+    before.getSources().stream()
+        .filter(source -> !keptNames.contains(source.name()) && !isEmpty(source))
+        .forEach(source -> removedNames.add(source.name()));
+    return FederationLoader.continueLayout(fileName, text, layout.withRemovedSources(removedNames));
+  }
+
+  /** An empty source leaves no trace, so its name can be used again. */
+  private boolean isEmpty(Source source) {
+    return !source.hasOwnerRows() && before.getShards(source).stream().noneMatch(hasCommits);
+  }
+
+  /**
+   * Returns the plan that leads to {@code files}, whose text {@link #continueLayout} has returned.
+   *
+   * @param rebaselinedNames the sources whose new mapping may give their rows other values
+   */
+  public DefinitionPlan createPlan(
+      String fileName, ClusterFiles files, Set<String> rebaselinedNames, Instant time) {
+    ConfigNode file = ConfigNode.parse(fileName, files.federationText());
+    StepList steps = new StepList(file);
+    Federation after = files.federation();
+    new SchemaComparison(before.getSchema(), after.getSchema(), steps).addSteps();
+    compareSources(after, steps);
+    addRebaselines(after, rebaselinedNames, steps);
+    ConfigNode activeFile = ConfigNode.parse(ClusterDefinition.FILE_NAME, active.federationText());
+    compareViews(activeFile, file, after, steps);
+    if (steps.getSteps().isEmpty() && !activeFile.toPlainMap().equals(file.toPlainMap())) {
+      steps.add(COMPATIBLE, "change other settings");
+    }
+    PlacementComparison placement =
+        new PlacementComparison(before, new Topology(active.nodes()), after, files.topology());
+    placement.addSteps(steps);
+
+    ClusterDefinition.Origin origin =
+        new ClusterDefinition.Origin(
+            UUID.randomUUID().toString(),
+            time.toEpochMilli(),
+            Lists.transform(steps.getSteps(), Step::description));
+    return new DefinitionPlan(
+        ClusterDefinition.create(
+            active.version() + 1, origin, files, createHistory(after, steps, rebaselinedNames)),
+        steps.getSteps(),
+        placement.listQuorums(),
+        listRemovedSources(after).stream()
+            .filter(this::isEmpty)
+            .flatMap(source -> before.getShards(source).stream())
+            .map(Shard::getName)
+            .toList());
+  }
+
+  private List<Source> listRemovedSources(Federation after) {
+    return before.getSources().stream()
+        .filter(source -> after.findSource(source.name()) == null)
+        .toList();
+  }
+
+  private void compareSources(Federation after, StepList steps) {
+    for (Source removed : listRemovedSources(after)) {
+      checkRequiredFieldsRemain(removed, after, steps);
+      if (isEmpty(removed)) {
+        steps.add(INCOMPATIBLE, "remove the empty source " + removed);
+      } else if (removed.readOnly()) {
+        steps.add(INCOMPATIBLE, "remove the read-only source " + removed);
+      } else {
+        steps.add(DISCARDS_DATA, "remove source " + removed + ", with all its rows");
+      }
+    }
+    for (Source source : after.getSources()) {
+      Source old = before.findSource(source.name());
+      if (old == null) {
+        steps.add(COMPATIBLE, "add source " + source);
+      } else {
+        new SourceComparison(old, source, after.getSchema(), steps).addSteps();
+      }
+    }
+  }
+
+  /** The documents of a removed root go with it. Those of any other part stay, without its row. */
+  private void checkRequiredFieldsRemain(Source removed, Federation after, StepList steps) {
+    FragmentView header = removed.findView(before.getSchema().getHeader());
+    if (header == null || header.fields().contains(Schema.VERSION_FIELD) || isEmpty(removed)) {
+      return;
+    }
+    for (Field old : header.fields()) {
+      Field field = after.getSchema().findCounterpart(old);
+      if (field != null && !field.nullable()) {
+        throw steps.createError(
+            "the removed source "
+                + removed
+                + " holds values of this required field; drop it, or make it nullable",
+            "fields",
+            field.name());
+      }
+    }
+  }
+
+  private void addRebaselines(Federation after, Set<String> names, StepList steps) {
+    for (String name : new TreeSet<>(names)) {
+      Source old = before.findSource(name);
+      if (old == null
+          || after.findSource(name) == null
+          || old.mode() != SourceMode.MANAGED
+          || !old.store().getProperties().hasExternalDatabase()) {
+        throw new ConfigException(
+            "--rebaseline names " + name + ", which is not a managed source with a database");
+      }
+      steps.add(
+          DISCARDS_DATA,
+          "replace the values of source %s by those of its new mapping. It answers nothing until `docfed source rebaseline %s` has run"
+              .formatted(name, name));
+    }
+  }
+
+  private void compareViews(
+      ConfigNode activeFile, ConfigNode file, Federation after, StepList steps) {
+    Map<String, MaterializedView> oldViews =
+        Maps.uniqueIndex(before.getMaterializedViews(), MaterializedView::name);
+    for (MaterializedView view : after.getMaterializedViews()) {
+      MaterializedView old = oldViews.get(view.name());
+      if (old == null) {
+        steps.add(COMPATIBLE, "add materialized view " + view);
+      } else if (!old.describeContent().equals(view.describeContent())) {
+        steps.add(COMPATIBLE, "build materialized view " + view + " again");
+      } else if (!readView(activeFile, view).equals(readView(file, view))) {
+        steps.add(COMPATIBLE, "change the indexes or the placement of materialized view " + view);
+      }
+    }
+    before.getMaterializedViews().stream()
+        .filter(view -> !after.getMaterializedViews().contains(view))
+        .forEach(view -> steps.add(COMPATIBLE, "remove materialized view " + view));
+  }
+
+  private static Map<String, Object> readView(ConfigNode file, MaterializedView view) {
+    return file.findClosest("materialized_views", view.name()).toPlainMap();
+  }
+
+  private ClusterDefinition.History createHistory(
+      Federation after, StepList steps, Set<String> rebaselinedNames) {
+    ClusterDefinition.History old = active.history();
+    Map<String, Long> firstSnapshots = new HashMap<>(old.firstSnapshotsBySource());
+    after.getSources().stream()
+        .filter(source -> before.findSource(source.name()) == null)
+        .filter(source -> source.store().getProperties().hasExternalDatabase())
+        .forEach(source -> firstSnapshots.put(source.name(), ClusterDefinition.History.OWN_COMMIT));
+    Map<String, Long> rebaselineSnapshots = new HashMap<>(old.rebaselineSnapshotsBySource());
+    rebaselinedNames.forEach(
+        name -> rebaselineSnapshots.put(name, ClusterDefinition.History.OWN_COMMIT));
+    return new ClusterDefinition.History(
+        steps.getSteps().stream().allMatch(step -> step.effect() == COMPATIBLE)
+            ? old.oldestCompatibleVersion()
+            : active.version() + 1,
+        listRemovedSources(after).stream().allMatch(this::isEmpty)
+            ? old.oldestSnapshot()
+            : ClusterDefinition.History.OWN_COMMIT,
+        firstSnapshots,
+        rebaselineSnapshots);
+  }
+}
