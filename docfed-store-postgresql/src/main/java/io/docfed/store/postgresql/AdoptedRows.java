@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +23,10 @@ import java.util.List;
  * tables, such as an older or partly restored copy, is adopted again only if it has the same rows.
  */
 final class AdoptedRows {
+  /** The checksum hashes each row's text. */
+  private static final String TEXT_SETTINGS =
+      "SET LOCAL TimeZone = 'UTC'; SET LOCAL DateStyle = 'ISO'; SET LOCAL extra_float_digits = 3";
+
   private final PostgresSettings settings;
   private final Path file;
 
@@ -46,10 +51,15 @@ final class AdoptedRows {
     return field.fragmentIndex() + "." + field.index();
   }
 
-  /** Covers the tables and columns of the fields that {@link #listFieldNames} has named. */
+  /**
+   * Covers the tables and columns of the fields that {@link #listFieldNames} has named. Needs a
+   * transaction.
+   */
   static String computeChecksum(
       Connection connection, List<MappedTable> tables, List<String> fieldNames)
       throws SQLException {
+    Savepoint savepoint = connection.setSavepoint();
+    Sql.of(TEXT_SETTINGS).execute(connection);
     List<String> parts = new ArrayList<>();
     for (MappedTable table : tables) {
       if (Collections.disjoint(listFieldNames(List.of(table.getMapping().view())), fieldNames)) {
@@ -69,6 +79,7 @@ final class AdoptedRows {
                   table.getSqlName())
               .queryStrings(connection));
     }
+    connection.rollback(savepoint);
     return String.join("\n", parts);
   }
 

@@ -159,7 +159,7 @@ final class ChangeStatements {
       arrays.add(
           Sql.of(
               "(SELECT {})",
-              Sql.bindArray(rows.stream().map(row -> row.get(index)).toList(), "text")));
+              Sql.bindNullableTexts(rows.stream().map(row -> row.get(index)).toList())));
     }
     return Sql.of(
         "unnest({}) r({})",

@@ -2,6 +2,7 @@ package io.docfed.store.postgresql;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.store.postgresql.table.MappedColumn;
@@ -12,27 +13,43 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the hashes of {@link TableChecksums} depend on in the federation file.
+ * What the hashes of {@link TableChecksums} depend on in the federation file and the column types.
  *
  * @param fieldIndexes the field of each column. Empty in a signature from an earlier release
+ * @param localNames the columns that are hashed as local times of zone, so that their hashes do not
+ *     depend on the tz database. Other times are hashed as instants
  */
 record ChecksumSignature(
-    List<Integer> fieldIndexes, List<String> columnNames, @Nullable ZoneId zone) {
+    List<Integer> fieldIndexes,
+    List<String> columnNames,
+    @Nullable ZoneId zone,
+    Set<String> localNames) {
   private static final int IDENTITY_INDEX = -1;
 
+  /** Precedes the URL-encoded name of each column in localNames. */
+  private static final String LOCAL_PREFIX = "@";
+
   static ChecksumSignature of(MappedTable table) {
-    return of(table.getMapping());
+    return of(
+        table.getMapping(),
+        table.listColumns().stream()
+            .filter(MappedColumn::dependsOnZoneRules)
+            .map(column -> column.getMapping().getName())
+            .collect(Collectors.toSet()));
   }
 
-  private static ChecksumSignature of(FragmentMapping mapping) {
+  private static ChecksumSignature of(FragmentMapping mapping, Set<String> localNames) {
     List<FieldMapping> fields =
         mapping.fields().stream().filter(field -> !field.isConstant()).toList();
     return new ChecksumSignature(
@@ -42,13 +59,14 @@ record ChecksumSignature(
         Stream.concat(Stream.of(mapping.identity()), fields.stream())
             .map(FieldMapping::getName)
             .toList(),
-        mapping.identity().getTimeZone());
+        mapping.identity().getTimeZone(),
+        localNames);
   }
 
   /** Adds the fields to a signature of an earlier release, if mapping has exactly its columns. */
   ChecksumSignature withFieldsOf(@Nullable FragmentMapping mapping) {
-    return fieldIndexes.isEmpty() && mapping != null && hasSameHashes(of(mapping))
-        ? of(mapping)
+    return fieldIndexes.isEmpty() && mapping != null && readsSameValues(of(mapping, localNames))
+        ? of(mapping, localNames)
         : this;
   }
 
@@ -56,17 +74,25 @@ record ChecksumSignature(
     int start = text.indexOf('[');
     int end = text.lastIndexOf("] ");
     String zone = text.substring(end + 2);
+    List<String> columnNames = new ArrayList<>();
+    Set<String> localNames = new HashSet<>();
+    for (String entry : Splitter.on(", ").split(text.substring(start + 1, end))) {
+      boolean isLocal = start > 0 && entry.startsWith(LOCAL_PREFIX);
+      String name = entry.substring(isLocal ? LOCAL_PREFIX.length() : 0);
+      columnNames.add(start == 0 ? name : URLDecoder.decode(name, StandardCharsets.UTF_8));
+      if (isLocal) {
+        localNames.add(columnNames.getLast());
+      }
+    }
     return new ChecksumSignature(
         Splitter.on(' ')
             .omitEmptyStrings()
             .splitToStream(text.substring(0, start))
             .map(Integer::valueOf)
             .toList(),
-        Splitter.on(", ")
-            .splitToStream(text.substring(start + 1, end))
-            .map(name -> start == 0 ? name : URLDecoder.decode(name, StandardCharsets.UTF_8))
-            .toList(),
-        zone.equals("null") ? null : ZoneId.of(zone));
+        columnNames,
+        zone.equals("null") ? null : ZoneId.of(zone),
+        localNames);
   }
 
   String format() {
@@ -74,22 +100,29 @@ record ChecksumSignature(
         .formatted(
             Joiner.on(' ').join(fieldIndexes),
             columnNames.stream()
-                .map(name -> URLEncoder.encode(name, StandardCharsets.UTF_8))
+                .map(
+                    name ->
+                        (localNames.contains(name) ? LOCAL_PREFIX : "")
+                            + URLEncoder.encode(name, StandardCharsets.UTF_8))
                 .toList(),
             zone);
   }
 
   boolean hasSameHashes(ChecksumSignature other) {
+    return readsSameValues(other) && localNames.equals(other.localNames);
+  }
+
+  boolean readsSameValues(ChecksumSignature other) {
     return columnNames.equals(other.columnNames) && Objects.equals(zone, other.zone);
   }
 
   /** Omits the columns of the fields that other lacks. */
   ChecksumSignature retainFieldsOf(ChecksumSignature other) {
     List<Integer> retained = fieldIndexes.stream().filter(other.fieldIndexes::contains).toList();
+    List<String> names =
+        retained.stream().map(index -> columnNames.get(fieldIndexes.indexOf(index))).toList();
     return new ChecksumSignature(
-        retained,
-        retained.stream().map(index -> columnNames.get(fieldIndexes.indexOf(index))).toList(),
-        zone);
+        retained, names, zone, Sets.intersection(localNames, Set.copyOf(names)).immutableCopy());
   }
 
   /** Returns the names of the columns whose fields the table no longer maps. */
@@ -133,6 +166,7 @@ record ChecksumSignature(
     List<Sql> values = new ArrayList<>();
     for (int i = 0; i < indexes.length; i++) {
       String name = columnNames.get(i);
+      boolean isLocal = localNames.contains(name);
       MappedColumn column = null;
       if (indexes[i] >= 0) {
         MappedColumn current = table.listColumns().get(indexes[i]);
@@ -142,9 +176,9 @@ record ChecksumSignature(
       // A pending field may have been withdrawn, or corrected to another type.
       values.add(
           column != null
-              ? column.getCanonicalValue("t", zone)
+              ? column.getCanonicalValue("t", zone, isLocal)
               : MappedColumn.formatCanonicalValue(
-                  table.getCatalog().columns().get(name), "t", zone));
+                  table.getCatalog().columns().get(name), "t", zone, isLocal));
     }
     return values;
   }

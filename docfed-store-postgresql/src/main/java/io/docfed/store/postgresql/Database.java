@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
@@ -23,14 +24,12 @@ import org.postgresql.util.ServerErrorMessage;
 /** The bounded pool of connections to one shard's database, and the translation of its errors. */
 final class Database implements AutoCloseable {
   /**
-   * Compiling a short statement takes far longer than running it. The others replace defaults of
-   * the JVM and the role, which would change the text of a time or a float, the meaning of a
-   * literal, and what a transaction sees.
+   * None of these changes the value of an expression, because the owner's views, defaults and
+   * triggers run in the same session. Compiling a short statement takes far longer than running it.
+   * Without row_security, a statement fails where a policy would hide rows.
    */
   private static final String SESSION_SETTINGS =
-      "SET jit = off; SET TimeZone = 'UTC'; SET default_transaction_isolation = 'read committed'"
-          + "; SET row_security = off; SET extra_float_digits = 3; SET array_nulls = on"
-          + "; SET standard_conforming_strings = on; SET transform_null_equals = off; SET quote_all_identifiers = off";
+      "SET jit = off; SET default_transaction_isolation = 'read committed'; SET row_security = off";
 
   private static final int CONNECTION_TIMEOUT_MILLIS = 2500;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -56,7 +55,7 @@ final class Database implements AutoCloseable {
     this.settings = settings;
     HikariConfig config = new HikariConfig();
     config.setPoolName(settings.shard().getName());
-    config.setJdbcUrl(settings.endpoint().url());
+    config.setJdbcUrl(settings.endpoint().getDriverUrl());
     config.setDataSourceProperties(settings.endpoint().getProperties());
     config.setMaximumPoolSize(settings.poolSize());
     config.setMinimumIdle(0);
@@ -71,7 +70,11 @@ final class Database implements AutoCloseable {
 
   /** Returns the statements with which every session begins. */
   static Sql formatSessionSettings(PostgresSettings settings) {
-    return Sql.of("{}; {}", SESSION_SETTINGS, SearchPath.formatSetting(settings));
+    return Sql.of(
+        "{}; {}; {}",
+        SESSION_SETTINGS,
+        SearchPath.formatSetting(settings),
+        OwnerSettings.formatStatements(settings));
   }
 
   /** Runs the work on a pooled connection in autocommit mode, until the deadline at most. */
@@ -133,12 +136,15 @@ final class Database implements AutoCloseable {
     try {
       return pool.getConnection();
     } catch (SQLException e) {
-      DocfedException error =
-          createUnreachable(
-              settings,
-              e.getCause() instanceof SQLException cause
-                  ? describe(cause)
-                  : "it has restarted, or does not respond");
+      // The pool wraps the failure of initializationSql once more.
+      String reason =
+          Throwables.getCausalChain(e).stream()
+              .skip(1)
+              .filter(SQLException.class::isInstance)
+              .map(cause -> describe((SQLException) cause))
+              .findFirst()
+              .orElse("it has restarted, or does not respond");
+      DocfedException error = createUnreachable(settings, reason);
       outage = new Outage(error, System.nanoTime());
       throw error;
     }

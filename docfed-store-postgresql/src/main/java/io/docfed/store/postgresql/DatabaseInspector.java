@@ -68,7 +68,7 @@ public final class DatabaseInspector {
    */
   public static Draft inspect(
       Endpoint endpoint, @Nullable String headerName, Map<String, Object> storeOptions) {
-    try (Connection connection = endpoint.connect()) {
+    try (Connection connection = endpoint.withReadOnlyRole().connect()) {
       return new DatabaseInspector(connection).draftFederation(headerName, storeOptions);
     } catch (SQLException e) {
       throw new DocfedException(

@@ -2,9 +2,12 @@ package io.docfed.store.postgresql;
 
 import com.google.common.base.Splitter;
 import io.docfed.source.store.Hosts;
+import io.docfed.store.postgresql.driver.FilteredSocketFactory;
+import io.docfed.store.postgresql.driver.FilteredTlsSocketFactory;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,11 @@ public record Endpoint(String url, @Nullable String user, @Nullable String passw
         url.startsWith("jdbc:postgresql://") ? Driver.parseURL(url, null) : null;
     if (parameters == null) {
       return Optional.of("expected jdbc:postgresql://HOST:PORT/DATABASE");
+    }
+    if (parameters.containsKey("socketFactory")
+        || parameters.getProperty("gssEncMode", "").matches("(?i)prefer|require")) {
+      return Optional.of(
+          "must set neither socketFactory nor gssEncMode, with which sessions would get the time zone of the JVM");
     }
     // By default the driver verifies no certificate, and falls back to plaintext.
     return parameters.containsKey("sslmode")
@@ -50,11 +58,47 @@ public record Endpoint(String url, @Nullable String user, @Nullable String passw
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("prepareThreshold", "1");
     properties.setProperty("preparedStatementCacheQueries", "512");
+    properties.setProperty("socketFactory", FilteredSocketFactory.class.getName());
+    properties.setProperty("sslfactory", FilteredTlsSocketFactory.class.getName());
+    if (needsPrimary()) {
+      properties.setProperty("targetServerType", "primary");
+    }
     return properties;
   }
 
+  /** Returns the URL to use with {@link #getProperties}. */
+  String getDriverUrl() {
+    return url.replaceAll("(?<=[?&])sslfactory=", FilteredTlsSocketFactory.DELEGATE_PROPERTY + "=");
+  }
+
+  /** Returns whether the URL says which kind of server to use. */
+  boolean hasTargetServerType() {
+    return parseUrl().containsKey("targetServerType");
+  }
+
+  /** Of several hosts the driver would take any, and stay on a standby after an outage. */
+  private boolean needsPrimary() {
+    return !hasTargetServerType() && parseUrl().getProperty("PGHOST", "").contains(",");
+  }
+
+  /**
+   * Returns the endpoint for a caller that writes nothing. Its role may have read-only transactions
+   * by default, for which the driver would take the primary for a standby.
+   */
+  Endpoint withReadOnlyRole() {
+    if (!needsPrimary() || parseUrl().containsKey("options")) {
+      return this;
+    }
+    String parameter = "options=--default_transaction_read_only%3Doff";
+    return new Endpoint(url + (url.contains("?") ? "&" : "?") + parameter, user, password);
+  }
+
+  private Properties parseUrl() {
+    return Objects.requireNonNullElseGet(Driver.parseURL(url, null), Properties::new);
+  }
+
   Connection connect() throws SQLException {
-    return DriverManager.getConnection(url, getProperties());
+    return DriverManager.getConnection(getDriverUrl(), getProperties());
   }
 
   @Override

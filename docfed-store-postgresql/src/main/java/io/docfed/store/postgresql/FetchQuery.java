@@ -185,7 +185,11 @@ final class FetchQuery {
         SqlField column = table.getField(field);
         values
             .append(", ")
-            .append(i == projectionIndex ? column.getValue("r") : "NULL::" + column.getValueType());
+            .append(
+                column.formatResult(
+                    i == projectionIndex
+                        ? column.getValue("r")
+                        : "NULL::" + column.getValueType()));
       }
     }
     RowProjection projection = projections.get(projectionIndex);

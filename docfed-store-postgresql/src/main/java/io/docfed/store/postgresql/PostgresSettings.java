@@ -71,10 +71,12 @@ record PostgresSettings(
     if (createsTables && source.readOnly()) {
       throw options.createError("create_tables", "a read-only source creates nothing");
     }
+    Endpoint endpoint =
+        new Endpoint(url, options.findString("user").orElse(null), password.orElse(null));
     return new PostgresSettings(
         schema,
         shard,
-        new Endpoint(url, options.findString("user").orElse(null), password.orElse(null)),
+        source.readOnly() ? endpoint.withReadOnlyRole() : endpoint,
         options.getInt("pool_size", 8, 1, 256),
         Sql.quoteName(options.findString("side_schema").orElse("docfed")),
         createsTables,

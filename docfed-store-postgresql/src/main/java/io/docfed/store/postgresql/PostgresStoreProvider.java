@@ -34,7 +34,7 @@ public final class PostgresStoreProvider implements StoreProvider {
   public Store openRemapped(Schema schema, Shard shard, Path directory, Remapping remapping) {
     PostgresSettings settings = PostgresSettings.read(schema, shard);
     return shard.source().readOnly()
-        ? ReadOnlyStore.open(settings)
+        ? ReadOnlyStore.open(settings, directory)
         : ManagedStore.open(settings, directory, remapping);
   }
 

@@ -11,6 +11,7 @@ import io.docfed.source.store.Store;
 import io.docfed.store.postgresql.table.CatalogVersion;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -56,8 +57,12 @@ final class ReadOnlyStore extends PostgresStore {
     binding = Database.callDirectly(settings, this::bindTables);
   }
 
-  static Store open(PostgresSettings settings) {
-    Database database = new Database(settings, "SET default_transaction_read_only = on");
+  static Store open(PostgresSettings settings, Path directory) {
+    Database database =
+        new Database(
+            settings,
+            "SET default_transaction_read_only = on; "
+                + StandbyGuard.formatSessionCheck(settings, directory));
     try {
       return new ReadOnlyStore(settings, database);
     } catch (RuntimeException e) {

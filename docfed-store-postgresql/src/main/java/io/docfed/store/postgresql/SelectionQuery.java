@@ -146,7 +146,8 @@ final class SelectionQuery {
           switch (output) {
             case Output.HeaderValue(Field field) -> {
               headerFields.add(field);
-              yield Sql.of("d.h{}", headerFields.size());
+              yield Sql.of(
+                  "{}", firstTable.getField(field).formatResult("d.h" + headerFields.size()));
             }
             case Output.ItemCount(Atom atom) ->
                 Sql.of("(SELECT count(*) {})", scope.selectRows(atom, "d.id"));

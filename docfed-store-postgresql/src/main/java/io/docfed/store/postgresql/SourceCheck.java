@@ -42,6 +42,13 @@ final class SourceCheck {
   /** Returns the warnings, or throws SOURCE_ERROR. */
   List<String> run(boolean scansValues) throws SQLException {
     Sql.of("SET default_transaction_read_only = on").execute(connection);
+    if (StandbyGuard.isStandby(connection)) {
+      if (!settings.getSource().readOnly()) {
+        throw settings.createError(
+            "its database is a standby, which only a read-only source allows");
+      }
+      warnings.add("the database is a standby, so answers can lack the primary's latest commits");
+    }
     boolean isManaged = !settings.getSource().readOnly();
     boolean isNew = isManaged && !SideTables.checkState(connection, settings);
     if (isNew) {
@@ -136,7 +143,7 @@ final class SourceCheck {
    * table with child tables. It cannot know that of another server.
    */
   private boolean isLookupIndexed(MappedTable table, MappedColumn column) throws SQLException {
-    Sql.of("SET enable_seqscan = off").execute(connection);
+    Sql.of("SET enable_seqscan = off; SET quote_all_identifiers = off").execute(connection);
     String plan =
         String.join(
             "\n",

@@ -201,7 +201,10 @@ final class TableChecksums {
   private Sql sumHashes(Sql rows) {
     ZoneId zone = table.getMapping().identity().getTimeZone();
     return sumHashes(
-        rows, Lists.transform(table.listColumns(), column -> column.getCanonicalValue("t", zone)));
+        rows,
+        Lists.transform(
+            table.listColumns(),
+            column -> column.getCanonicalValue("t", zone, column.dependsOnZoneRules())));
   }
 
   /** A row's hash does not depend on the columns' types. */
@@ -287,6 +290,9 @@ final class TableChecksums {
     String checksum;
     if (entry != null && entry.signature().hasSameHashes(signature)) {
       checksum = entry.checksum();
+    } else if (entry != null && entry.signature().readsSameValues(signature)) {
+      // A column's type has gained or lost its time zone, or the sum predates local times.
+      checksum = sumHashes(selectAllRows()).queryStrings(connection).getFirst();
     } else {
       // The mapping has gained a column or a table, or reads a column differently.
       if ((entry != null && remapping.listForcedFields(table.getMapping()).isEmpty())

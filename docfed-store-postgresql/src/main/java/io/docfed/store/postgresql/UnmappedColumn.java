@@ -19,7 +19,7 @@ record UnmappedColumn(
   private static final String QUERY =
       """
       SELECT id::text, attname, tree IS NOT NULL OR attidentity <> '',
-        CASE WHEN tree IS NOT NULL AND NOT EXISTS (SELECT FROM regexp_matches(tree::text, 'funcid (\\d+)', 'g') m
+        CASE WHEN tree IS NOT NULL AND NOT EXISTS (SELECT FROM regexp_matches(tree::text, 'funcid ([0-9]+)', 'g') m
             JOIN pg_proc p ON p.oid = m[1]::oid WHERE provolatile = 'v')
           THEN format('(%s)::%s', pg_get_expr(tree, attrelid), format_type(atttypid, atttypmod)) END
       FROM {} JOIN pg_attribute ON attrelid = id JOIN pg_type ON pg_type.oid = atttypid

@@ -33,7 +33,7 @@ final class VersionCheck implements ReadPipeline.Postcondition {
 
   private final CatalogVersion version;
   private final Sql comparison;
-  private final Set<Double> verifiedTimes = ConcurrentHashMap.newKeySet();
+  private final Set<Long> verifiedTimes = ConcurrentHashMap.newKeySet();
 
   VersionCheck(Connection connection, CatalogVersion version) throws SQLException {
     this.version = version;
@@ -55,14 +55,14 @@ final class VersionCheck implements ReadPipeline.Postcondition {
   @Override
   public Sql getSelectList() {
     return Sql.of(
-        "date_part('epoch', 'now'::timestamptz), cardinality({}) + cardinality({})",
+        "(1e6 * date_part('epoch', 'now'::timestamptz))::bigint, cardinality({}) + cardinality({})",
         version.arguments().get(0),
         version.arguments().get(1));
   }
 
   @Override
   public boolean holds(Connection connection, ResultSet row, int firstIndex) throws SQLException {
-    double analysisTime = row.getDouble(firstIndex);
+    long analysisTime = row.getLong(firstIndex);
     // A change of an enum's labels invalidates no statement.
     if (!version.hasEnums() && verifiedTimes.contains(analysisTime)) {
       return true;

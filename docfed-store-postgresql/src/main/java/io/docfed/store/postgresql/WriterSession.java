@@ -18,13 +18,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriterSession implements AutoCloseable {
   /**
+   * A commit must be applied however long that takes, and the session must last while nothing is
+   * written. Older servers lack some of these settings.
+   */
+  private static final String DISABLE_TIMEOUTS =
+      "SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN"
+          + " ('statement_timeout', 'transaction_timeout', 'idle_session_timeout', 'idle_in_transaction_session_timeout')";
+
+  /**
    * The keepalives release the locks of a machine that crashed within half a minute. None is sent
    * while a reply is unacknowledged, when tcp_user_timeout applies instead. A lock request that
    * waits blocks every other write of the shard, and the owner's sessions behind it.
    */
   private static final String SETTINGS =
-      "SET synchronous_commit = off; SET statement_timeout = 0; SET lock_timeout = '3s'; SET tcp_keepalives_idle = 15;"
-          + " SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3; SET tcp_user_timeout = 30000";
+      "SET synchronous_commit = off; SET lock_timeout = '3s'; SET tcp_keepalives_idle = 15;"
+          + " SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3; SET tcp_user_timeout = 30000; "
+          + DISABLE_TIMEOUTS;
 
   static final String DRY_RUN_SETTINGS = "SET LOCAL lock_timeout = '20ms'";
 

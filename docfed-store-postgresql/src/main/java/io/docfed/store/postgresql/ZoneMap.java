@@ -93,8 +93,10 @@ final class ZoneMap {
     String id = header.getIdentity().getValue("t");
     long offset = header.getMapping().ids().offset();
     return Sql.of(
-            "SELECT min(id), max(id), min(v), max(v) FROM (SELECT {}::bigint, {} FROM {} t WHERE {}) d(id, v)"
+            "SELECT min(id), max(id), {}, {} FROM (SELECT {}::bigint, {} FROM {} t WHERE {}) d(id, v)"
                 + " WHERE v IS NOT NULL GROUP BY id >> {}",
+            header.getField(field).formatResult("min(v)"),
+            header.getField(field).formatResult("max(v)"),
             id,
             header.getField(field).getValue("t"),
             header.getRelation(),

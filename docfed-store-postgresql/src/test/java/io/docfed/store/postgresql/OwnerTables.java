@@ -47,7 +47,13 @@ final class OwnerTables {
     String options =
         source.views().stream()
             .map(view -> view.fragment().name() + ": " + MAPPINGS.get(view.fragment().name()))
-            .collect(Collectors.joining(", ", "{side_schema: Side's, mapping: {", "}}"));
+            .collect(
+                Collectors.joining(
+                    ", ",
+                    "{"
+                        + server.formatUnusualUrlOption(database)
+                        + ", side_schema: Side's, mapping: {",
+                    "}}"));
     return server.configureShard(source, database, readOnly, options);
   }
 }

@@ -9,7 +9,10 @@ import io.docfed.store.postgresql.table.Sql;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -69,6 +72,20 @@ final class TestServer implements BeforeAllCallback, AfterAllCallback {
         .children()
         .forEach(child -> command.add(String.valueOf(child.pid())));
     new ProcessBuilder(command).start().waitFor();
+  }
+
+  /** Returns a directory for the node of a database's source, which ends with the server. */
+  Path getNodeDirectory(String database) {
+    return get().getDataDirectory().resolveSibling("node-" + database);
+  }
+
+  /** Returns the option url, with settings that change how values are printed and parsed. */
+  String formatUnusualUrlOption(String database) {
+    String settings =
+        "--DateStyle=German --TimeZone=Asia/Tokyo --extra_float_digits=-2 --array_nulls=off --bytea_output=escape"
+            + " --standard_conforming_strings=off --transform_null_equals=on --quote_all_identifiers=on";
+    return "url: '%s?options=%s'"
+        .formatted(get().getUrl(database), URLEncoder.encode(settings, StandardCharsets.UTF_8));
   }
 
   LocalPostgres get() {

@@ -58,7 +58,7 @@ final class TestSource {
 
   Store openReadOnly(String options) {
     return new PostgresStoreProvider()
-        .open(schema, configureShard(true, options), Path.of("unused"), true);
+        .open(schema, configureShard(true, options), server.getNodeDirectory(database), true);
   }
 
   Store openManaged(String options, Path directory) {

@@ -98,23 +98,29 @@ public abstract class MappedColumn implements SqlField {
         column.isDeclaredNotNull() ? "num_nulls({}) = 1" : "{} IS NULL", getReference(alias));
   }
 
-  /** Returns an expression whose text is the same for equal values in any type of the family. */
-  Sql getCanonicalValue(String alias) {
+  /**
+   * Returns an expression whose text is the same for equal values in any type of the family, under
+   * any session settings.
+   *
+   * @param timeZone the source's time_zone
+   * @param isLocal whether a time is that of timeZone, instead of UTC
+   */
+  public Sql getCanonicalValue(String alias, @Nullable ZoneId timeZone, boolean isLocal) {
     return Sql.of("{}", getValue(alias));
   }
 
-  /** Like {@link #getCanonicalValue(String)}, for a source whose time_zone is timeZone. */
-  public Sql getCanonicalValue(String alias, @Nullable ZoneId timeZone) {
-    return getCanonicalValue(alias);
+  /** Returns whether the column holds local times, whose instants follow the tz database. */
+  public boolean dependsOnZoneRules() {
+    return false;
   }
 
   /**
-   * Like {@link #getCanonicalValue(String, ZoneId)}, for a column that no field is bound to.
+   * Like {@link #getCanonicalValue}, for a column that no field is bound to.
    *
    * @param column null for a dropped column, which gives NULL
    */
   public static Sql formatCanonicalValue(
-      @Nullable CatalogColumn column, String alias, @Nullable ZoneId timeZone) {
+      @Nullable CatalogColumn column, String alias, @Nullable ZoneId timeZone, boolean isLocal) {
     if (column == null) {
       return Sql.of("NULL");
     }
@@ -122,8 +128,8 @@ public abstract class MappedColumn implements SqlField {
     if (column.hasType("numeric", "float4", "float8")) {
       return NumberColumn.formatCanonicalNumber(column, reference);
     }
-    return column.hasType("timestamp") && timeZone != null
-        ? TemporalColumn.convertLocalTime(reference, timeZone.normalized())
+    return column.hasType("date", "timestamp", "timestamptz")
+        ? TemporalColumn.formatCanonicalTime(column, reference, timeZone, isLocal)
         : Sql.of("{}", reference);
   }
 

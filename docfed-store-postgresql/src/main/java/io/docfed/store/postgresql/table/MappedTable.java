@@ -297,7 +297,8 @@ public final class MappedTable {
   /** Returns the select list that {@link #readRow} converts. */
   public String selectFields(String alias, List<Field> selected) {
     return selected.stream()
-        .map(field -> getField(field).getValue(alias))
+        .map(this::getField)
+        .map(field -> field.formatResult(field.getValue(alias)))
         .collect(Collectors.joining(", "));
   }
 

@@ -9,6 +9,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +51,30 @@ final class NumberColumn extends MappedColumn {
     // The cast to numeric rounds to 6 or 15 digits. The text form has enough digits, but is never
     // halfway between two floats, so 9e9 prints as 8.999999e9. Above 1e38, where no field has
     // values, the cast back could overflow.
-    return ("(CASE WHEN abs(%1$s) > 1e38 THEN %1$s::numeric WHEN %1$s::numeric::%2$s = %1$s THEN %1$s::numeric"
-            + " ELSE %1$s::text::numeric END)")
-        .formatted(reference, column.typeName());
+    return ("(CASE WHEN %1$s IS NULL OR abs(%1$s) > 1e38 THEN %1$s::numeric WHEN %1$s::numeric::%2$s = %1$s THEN %1$s::numeric"
+            + " WHEN current_setting('extra_float_digits')::int > 0 THEN %1$s::text::numeric ELSE %3$s END)")
+        .formatted(reference, column.typeName(), formatShortestDecimal(column, reference));
+  }
+
+  /**
+   * Computes the value of a float's full text form, which a session with a low extra_float_digits
+   * does not print. As in {@link #findShortestDecimal}, the second candidate of each length is the
+   * next decimal above, and the factors exclude one that is halfway to another float.
+   */
+  private static String formatShortestDecimal(CatalogColumn column, String reference) {
+    int digitCount = column.hasType("float4") ? REAL_DIGIT_COUNT : DOUBLE_DIGIT_COUNT;
+    return """
+        (SELECT sign(%1$s)::numeric * docfed_decimal FROM generate_series(%3$d, %3$d + 2) docfed_scale,
+          to_char(abs(%1$s), '9.' || repeat('9', docfed_scale) || 'EEEE') docfed_text, generate_series(0, 1) docfed_step,
+          trim_scale(docfed_text::numeric
+            + concat(docfed_step, 'e', split_part(docfed_text, 'e', 2)::int - docfed_scale)::numeric) docfed_decimal
+          WHERE (docfed_decimal * (1 - 1e-60))::%2$s = abs(%1$s) AND (docfed_decimal * (1 + 1e-60))::%2$s = abs(%1$s)
+          ORDER BY docfed_scale, docfed_step LIMIT 1)"""
+        .formatted(reference, column.typeName(), digitCount);
   }
 
   @Override
-  Sql getCanonicalValue(String alias) {
+  public Sql getCanonicalValue(String alias, @Nullable ZoneId timeZone, boolean isLocal) {
     return formatCanonicalNumber(column, getReference(alias));
   }
 

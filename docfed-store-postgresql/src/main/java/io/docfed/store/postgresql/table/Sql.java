@@ -8,6 +8,7 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
 
@@ -57,16 +58,31 @@ public record Sql(String text, List<Parameter> parameters) {
   public static Sql bindArray(List<? extends @Nullable String> literals, String elementType) {
     StringBuilder array = new StringBuilder("{");
     for (String literal : literals) {
+      if (literal == null) {
+        return of("{}::{}[]", bindNullableTexts(literals), elementType);
+      }
       if (array.length() > 1) {
         array.append(',');
       }
-      if (literal == null) {
-        array.append("NULL");
-      } else {
-        array.append('"').append(literal.replace("\\", "\\\\").replace("\"", "\\\"")).append('"');
-      }
+      array.append('"').append(literal.replace("\\", "\\\\").replace("\"", "\\\"")).append('"');
     }
     return bind(array.append('}').toString(), elementType + "[]");
+  }
+
+  /**
+   * Like {@link #bindArray} of the type text, with one statement for arrays with and without nulls.
+   * An array literal has no NULL if array_nulls is off, so an unused text stands for it.
+   */
+  public static Sql bindNullableTexts(List<? extends @Nullable String> texts) {
+    String marker = "";
+    while (texts.stream().anyMatch(marker::equals)) {
+      marker = UUID.randomUUID().toString();
+    }
+    List<String> literals = new ArrayList<>(texts.size());
+    for (String text : texts) {
+      literals.add(text == null ? marker : text);
+    }
+    return of("array_replace({}, {}, NULL)", bindArray(literals, "text"), bind(marker, "text"));
   }
 
   public static Sql join(String separator, List<Sql> parts) {

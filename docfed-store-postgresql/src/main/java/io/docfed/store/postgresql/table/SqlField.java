@@ -15,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  * table in the enclosing statement.
  */
 public interface SqlField {
-  /** Returns the expression that {@link #readValue} converts. */
+  /** Returns the expression of the value in a row. */
   String getValue(String alias);
+
+  /**
+   * Returns what {@link #readValue} converts, for an expression of the type of {@link #getValue}.
+   */
+  default String formatResult(String value) {
+    return value;
+  }
 
   /** Returns the SQL type of {@link #getValue}. */
   String getValueType();

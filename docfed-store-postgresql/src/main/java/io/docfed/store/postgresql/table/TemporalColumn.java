@@ -1,30 +1,32 @@
 package io.docfed.store.postgresql.table;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.schema.DataType;
 import io.docfed.source.mapping.FieldMapping;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A date, timestamp or timestamptz column. No conversion depends on a session's time zone.
+ * A date, timestamp or timestamptz column. No conversion depends on a session's settings.
  *
  * <p>A timestamp column holds local times of the configured zone. One that occurs twice is the
  * later instant, as in PostgreSQL, so the column's order is that of the instants.
  */
 final class TemporalColumn extends MappedColumn {
   private static final int MAX_FRACTION_DIGIT_COUNT = 6;
+  private static final LocalDateTime BINARY_EPOCH = LocalDateTime.of(2000, 1, 1, 0, 0);
   private static final LocalDate FIRST_DATE = LocalDate.of(0, 12, 30);
   private static final LocalDate LAST_DATE = LocalDate.of(10_000, 1, 3);
 
@@ -117,21 +119,44 @@ final class TemporalColumn extends MappedColumn {
     return Sql.of("{} OR {}", matchRange(alias, null, minValue), matchRange(alias, maxValue, null));
   }
 
-  @Override
-  public Sql getCanonicalValue(String alias, @Nullable ZoneId timeZone) {
-    if (!column.hasType("timestamp")) {
-      return getCanonicalValue(alias);
+  /**
+   * Implements {@link MappedColumn#formatCanonicalValue}. The text is that of the DateStyle ISO in
+   * UTC, which JSON has too, except for the separator and the offset.
+   */
+  static Sql formatCanonicalTime(
+      CatalogColumn column, String reference, @Nullable ZoneId zone, boolean isLocal) {
+    if (column.hasType("date")) {
+      return Sql.of("btrim(to_json({})::text, '\"')", reference);
     }
-    return convertLocalTime(getValue(alias), timeZone == null ? zone : timeZone.normalized());
+    Sql time = Sql.of("{}", reference);
+    if (column.hasType("timestamp") && !isLocal && zone != null) {
+      time = convertTime(convertTime(time, zone), ZoneOffset.UTC);
+    } else if (column.hasType("timestamptz")) {
+      time = convertTime(time, isLocal && zone != null ? zone : ZoneOffset.UTC);
+    }
+    return Sql.of(
+        "replace(translate(to_json({})::text, 'T\"', ' ') || '+00', ' BC+00', '+00 BC')", time);
   }
 
-  static Sql convertLocalTime(String reference, ZoneId valueZone) {
+  /** Converts a local time to an instant, or an instant to a local time. */
+  private static Sql convertTime(Sql time, ZoneId zone) {
     return Sql.of(
         "{} AT TIME ZONE {}",
-        reference,
-        valueZone instanceof ZoneOffset offset
+        time,
+        zone.normalized() instanceof ZoneOffset offset
             ? Sql.bind(offset.getTotalSeconds() + " seconds", "interval")
-            : Sql.bind(valueZone.getId(), "text"));
+            : Sql.bind(zone.getId(), "text"));
+  }
+
+  @Override
+  public Sql getCanonicalValue(String alias, @Nullable ZoneId timeZone, boolean isLocal) {
+    return formatCanonicalTime(
+        column, getValue(alias), timeZone == null ? zone : timeZone, isLocal);
+  }
+
+  @Override
+  public boolean dependsOnZoneRules() {
+    return !(zone instanceof ZoneOffset);
   }
 
   /** Matches a local time that a transition of the zone skips. */
@@ -150,23 +175,25 @@ final class TemporalColumn extends MappedColumn {
         getValue(alias));
   }
 
+  /** The binary format depends on neither DateStyle nor TimeZone. */
   @Override
-  @Nullable Object readExternalValue(ResultSet row, int index) throws SQLException {
-    if (column.hasType("date")) {
-      LocalDate date = row.getObject(index, LocalDate.class);
-      return date == null ? null : checkDate(date);
-    }
-    if (column.hasType("timestamptz")) {
-      OffsetDateTime time = row.getObject(index, OffsetDateTime.class);
-      return time == null ? null : toInstant(time.toLocalDateTime(), time.getOffset());
-    }
-    LocalDateTime time = row.getObject(index, LocalDateTime.class);
-    return time == null ? null : toInstant(time, zone);
+  public String formatResult(String value) {
+    return column.typeName() + "_send(" + value + ")";
   }
 
-  private Instant toInstant(LocalDateTime time, ZoneId timeZone) {
+  @Override
+  @Nullable Object readExternalValue(ResultSet row, int index) throws SQLException {
+    byte[] bytes = row.getBytes(index);
+    if (bytes == null) {
+      return null;
+    }
+    // The infinities are the extreme numbers.
+    if (column.hasType("date")) {
+      return checkDate(BINARY_EPOCH.toLocalDate().plusDays(Ints.fromByteArray(bytes)));
+    }
+    LocalDateTime time = BINARY_EPOCH.plus(Longs.fromByteArray(bytes), ChronoUnit.MICROS);
     checkDate(time.toLocalDate());
-    return mapping.toInstant(time, timeZone);
+    return mapping.toInstant(time, zone);
   }
 
   @CanIgnoreReturnValue
