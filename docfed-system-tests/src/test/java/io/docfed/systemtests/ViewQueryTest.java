@@ -68,6 +68,7 @@ class ViewQueryTest {
       """;
   private static final String FAILED =
       "EXISTS (SELECT 1 FROM d.checks c WHERE c.result = 'FAILED')";
+  private static final String PASSED = FAILED.replace("FAILED", "PASSED");
   private static final String VALUE =
       "(SELECT sum(price) FROM d.lines) - (SELECT count(*) FROM d.checks)";
   private static final Principal REGION_USER =
@@ -196,16 +197,23 @@ class ViewQueryTest {
       strings = {
         "code <> 'c5'",
         "code NOT IN ('c5', 'c6') AND total >= 0",
-        "upper(code) NOT LIKE '%5'"
+        "upper(code) NOT LIKE '%5'",
+        "code <> 'c5' OR day % 2 = 0",
+        "day % 10 <> 5",
+        "(id + 5) % 10 <> 0",
+        "remark NOT LIKE '%5x%'",
+        "code IN ('c4', 'c7') OR day > 300"
       })
   void hiddenMatchDoesNotLeaveTheStore(String rowFilter) throws IOException {
-    start();
+    // The remarks are too long for a dictionary in memory.
+    start(FEDERATION, 200);
     Principal user = new Principal("analyst", Role.ANALYST, new AccessPolicy(rowFilter, Set.of()));
     for (String sql :
         List.of(
             "SELECT id FROM orders WHERE day = 15",
             "SELECT id FROM orders WHERE day = 15 ORDER BY remark",
             "SELECT count(*) FROM orders WHERE code LIKE 'c5%'",
+            "SELECT id FROM orders d WHERE id = 15 AND day = 15 AND NOT " + PASSED,
             "SELECT id FROM orders WHERE day = 15 AND day * 2 > total")) {
       Page page = execute(sql, true, user);
       assertThat(page.rows()).isEqualTo(execute(sql, false, user).rows());

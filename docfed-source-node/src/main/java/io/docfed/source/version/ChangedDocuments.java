@@ -160,8 +160,7 @@ final class ChangedDocuments {
       if (prefilter != null
           && change.fragmentIndex() == Schema.HEADER_INDEX
           && before != null
-          && prefilter.mayMatch(before::get)
-          && (after == null || !prefilter.mayMatch(after::get))) {
+          && prefilter.mayStopMatching(before, after)) {
         return true;
       }
       for (Atom atom : atoms) {

@@ -24,6 +24,8 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import io.docfed.source.store.HeaderPrefilter;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,7 +227,22 @@ final class SnapshotRead {
 
   private IdList selectMatches(Selection selection, IdList ids) {
     IdList inRange = ids.within(selection.range());
-    return inRange.select(index -> matches(inRange.get(index), selection.atoms()));
+    return selectVisible(inRange, id -> matches(id, selection.atoms()));
+  }
+
+  /** Applies {@code test} only to the documents that pass the row filter, if there is one. */
+  private IdList selectVisible(IdList ids, Predicate<DocumentId> test) {
+    HeaderPrefilter prefilter = options.prefilter();
+    if (prefilter == null || prefilter.barrier() == null || ids.isEmpty()) {
+      return ids.select(index -> test.test(ids.get(index)));
+    }
+    HeaderPrefilter.HeaderTest rowFilter = prefilter.barrier().testFactory().get();
+    return ids.select(
+        index -> {
+          DocumentId id = ids.get(index);
+          Iterator<Row> header = readRows(id, Atom.of(prefilter.header()), null);
+          return header.hasNext() && rowFilter.test(id, header.next()::get) && test.test(id);
+        });
   }
 
   private boolean matches(DocumentId id, List<Atom> atoms) {

@@ -82,20 +82,17 @@ final class ConditionTranslator {
   }
 
   /**
-   * Returns the row filter that a slice must evaluate before the rest of the condition, without
-   * parameters. It is TRUE if the view cannot evaluate the row filter, or if {@link
-   * RowFilterRewriter#needsBarrier} is false.
+   * Returns NONE if the view lacks a field of the row filter, which {@link ViewChoice} allows only
+   * if the rest of the condition implies it.
    *
-   * @param translated a result of {@link #translate}
    * @param rowFilter the normalized row filter of the options
    */
-  Expression translateRowFilter(Condition translated, Condition rowFilter) {
-    return options.hasRowFilter()
-            && holds(options.rowFilter())
-            && RowFilterRewriter.needsBarrier(
-                translated, Objects.requireNonNullElse(translate(rowFilter), Condition.All.TRUE))
-        ? bindParameters(options.rowFilter())
-        : Expression.TRUE;
+  ViewRowFilter translateRowFilter(Condition rowFilter) {
+    Condition translated =
+        options.hasRowFilter() && holds(options.rowFilter()) ? translate(rowFilter) : null;
+    return translated == null
+        ? ViewRowFilter.NONE
+        : new ViewRowFilter(bindParameters(options.rowFilter()), translated);
   }
 
   private @Nullable Condition translateAll(

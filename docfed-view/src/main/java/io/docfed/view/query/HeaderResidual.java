@@ -125,24 +125,12 @@ final class HeaderResidual {
         if (index < 0 || result.getRowCount(index, 0) == 0) {
           return null;
         }
-        evaluation.setDocument(new Header(id, result.readRows(index, 0, projection).getFirst()));
+        evaluation.setDocument(new HeaderValues(id, result.readRows(index, 0, projection).getFirst()::get));
         if (Interpreter.isTrue(predicate, evaluation)) {
           matches.add(batch.get(i));
         }
       }
     }
     return matches;
-  }
-
-  private record Header(DocumentId id, Row row) implements DocumentData {
-    @Override
-    public @Nullable Object getHeaderValue(Field field) {
-      return row.get(field);
-    }
-
-    @Override
-    public Iterable<Row> getItems(Fragment collection) {
-      throw new IllegalStateException("a header residual reads the collection " + collection);
-    }
   }
 }

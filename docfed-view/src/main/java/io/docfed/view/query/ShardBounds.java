@@ -179,7 +179,7 @@ final class ShardBounds {
         ViewClient client, ViewDirectory.ViewShard shard, boolean isMax) {
       ViewOperation.Find find =
           new ViewOperation.Find(
-              Condition.All.TRUE, Expression.TRUE, new Order(key.field(), isMax), null, 1);
+              Condition.All.TRUE, ViewRowFilter.NONE, new Order(key.field(), isMax), null, 1);
       Supplier<List<ViewResponse<List<Scan.Position>>>> responses =
           client.startCalls(key.view(), List.of(shard), _ -> find);
       return () -> {

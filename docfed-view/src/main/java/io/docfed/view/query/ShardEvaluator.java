@@ -54,7 +54,7 @@ final class ShardEvaluator {
             }
             case ViewOperation.Aggregate(
                     Condition condition,
-                    Expression rowFilter,
+                    ViewRowFilter rowFilter,
                     ViewGrouping grouping) -> {
               SliceAggregation aggregation =
                   new SliceAggregation(

@@ -24,7 +24,7 @@ final class ShardedSearch implements PagedSearch {
   private final ViewClient client;
   private final MaterializedView view;
   private final Condition condition;
-  private final Expression rowFilter;
+  private final ViewRowFilter rowFilter;
   private final FanOutHistory history;
   private final Supplier<PagedSearch> fallback;
 
@@ -33,7 +33,7 @@ final class ShardedSearch implements PagedSearch {
       ViewClient client,
       MaterializedView view,
       Condition condition,
-      Expression rowFilter,
+      ViewRowFilter rowFilter,
       FanOutHistory history,
       Supplier<PagedSearch> fallback) {
     this.client = client;

@@ -19,6 +19,8 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.SourceCosts;
+import io.docfed.model.Deadline;
+import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.FederationStatistics;
 import io.docfed.planner.rewrite.Condition;
@@ -86,13 +88,11 @@ final class SliceFederation {
     return IdRange.empty(federation.getSchema().identityType());
   }
 
-  Condition normalizeFilter(Expression filter) {
-    return new FilterNormalizer(federation, new Object[0]).normalize(filter);
-  }
-
+  /** @param leadingFilter see {@link ViewRowFilter#findLeadingExpression} */
   DocumentSearch openSearch(
       PinnedSlice slice,
-      Expression rowFilter,
+      ViewRowFilter rowFilter,
+      Expression leadingFilter,
       @Nullable HeaderPrefilter prefilter,
       QueryContext context) {
     SourceClient client =
@@ -100,14 +100,8 @@ final class SliceFederation {
           @Override
           public <R> CompletableFuture<Response<R>> send(
               Shard shard, Subquery<R> subquery, CallOptions options) {
-            // A subquery for given ids must return every one that exists.
-            boolean isUnbound =
-                subquery instanceof Subquery.Find find && find.selection().ids() == null;
-            return CompletableFuture.completedFuture(
-                new Response<>(
-                    slice.executeWithPrefilter(
-                        subquery, isUnbound ? prefilter : null, options.deadline()),
-                    0));
+            R result = executeSubquery(slice, subquery, rowFilter, prefilter, options.deadline());
+            return CompletableFuture.completedFuture(new Response<>(result, 0));
           }
 
           @Override
@@ -115,10 +109,37 @@ final class SliceFederation {
             return LOCAL_COSTS;
           }
         };
-    ReaderOptions options = new ReaderOptions(new Object[0], false, false, false, rowFilter);
+    ReaderOptions options = new ReaderOptions(new Object[0], false, false, false, leadingFilter);
     return new FederatedSearch(
         new BindJoin(new SubqueryRunner(federation, client, context, UNUSED_SNAPSHOT, options)),
         new FederationStatistics(federation, Map.of(source, slice.getStatistics())),
         narrower);
+  }
+
+  /**
+   * Omits hidden documents from each search, so that no operator's work depends on their values.
+   * The operators still evaluate the row filter, which has no negated atom.
+   */
+  @SuppressWarnings("unchecked") // A Find is replaced by a Find.
+  private static <R> R executeSubquery(
+      PinnedSlice slice,
+      Subquery<R> subquery,
+      ViewRowFilter rowFilter,
+      @Nullable HeaderPrefilter prefilter,
+      Deadline deadline) {
+    if (!(subquery instanceof Subquery.Find find)) {
+      return slice.execute(subquery, deadline);
+    }
+    Selection selection = find.selection();
+    // A subquery that only reads given ids must return every one that exists.
+    if (selection.ids() != null && (selection.atoms().isEmpty() || !rowFilter.hidesDocuments())) {
+      return slice.execute(subquery, deadline);
+    }
+    Subquery.Find restricted =
+        rowFilter.hidesDocuments()
+            ? new Subquery.Find(
+                rowFilter.addAtoms(selection), find.order(), find.limit(), find.outputs())
+            : find;
+    return (R) slice.executeWithPrefilter(restricted, prefilter, deadline);
   }
 }

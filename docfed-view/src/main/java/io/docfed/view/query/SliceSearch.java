@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class SliceSearch {
   private final SliceFederation federation;
   private final Condition condition;
-  private final Expression rowFilter;
+  private final ViewRowFilter rowFilter;
+  private final Expression leadingFilter;
   private final QueryContext context;
 
   /** Null if only the mediator's operators can evaluate the condition. */
@@ -38,23 +39,22 @@ final class SliceSearch {
   private final @Nullable HeaderPrefilter prefilter;
 
   SliceSearch(
-      SliceFederation federation, Condition condition, Expression rowFilter, QueryContext context) {
-    // Behind a barrier, the user's expressions must not see the values of hidden documents.
+      SliceFederation federation, Condition condition, ViewRowFilter rowFilter, QueryContext context) {
+    // A user's expressions must not see the values of hidden documents.
     this(
         federation,
         condition,
         rowFilter,
         context,
-        TextResidual.createPrefilter(
-            rowFilter.equals(Expression.TRUE) ? condition : federation.normalizeFilter(rowFilter),
-            federation.getHeader(),
-            context.getDeadline()));
+        rowFilter.hidesDocuments()
+            ? rowFilter.createPrefilter(federation.getHeader(), context.getDeadline())
+            : TextResidual.createPrefilter(condition, federation.getHeader(), context.getDeadline()));
   }
 
   private SliceSearch(
       SliceFederation federation,
       Condition condition,
-      Expression rowFilter,
+      ViewRowFilter rowFilter,
       QueryContext context,
       @Nullable HeaderPrefilter prefilter) {
     this.prefilter = prefilter;
@@ -62,10 +62,11 @@ final class SliceSearch {
     this.condition = condition;
     this.rowFilter = rowFilter;
     this.context = context;
-    // A row filter here is a barrier, which only the operators keep.
+    leadingFilter = rowFilter.findLeadingExpression(condition);
+    // Only the operators keep a leading filter's order.
     residual =
-        rowFilter.equals(Expression.TRUE)
-            ? HeaderResidual.extract(condition, federation.getHeader())
+        leadingFilter.equals(Expression.TRUE)
+            ? HeaderResidual.extract(rowFilter.mergeIntoResidual(condition), federation.getHeader())
             : null;
     selections = Selections.expand(residual == null ? condition : residual.getOtherConjuncts());
   }
@@ -122,19 +123,21 @@ final class SliceSearch {
       return findByOperators(slice, range, order, after, limit);
     }
     List<Selection> union = selections;
+    HeaderPrefilter unionPrefilter =
+        rowFilter.hidesDocuments() && rowFilter.isUnionOfSelections() ? null : prefilter;
     List<Scan.Position> matches =
         residual == null
-            ? findUnion(union, slice, range, order, limit)
+            ? findUnion(union, unionPrefilter, slice, range, order, limit)
             : residual.tryFindMatches(
                 slice,
                 limit,
-                count -> findUnion(union, slice, range, order, count),
+                count -> findUnion(union, unionPrefilter, slice, range, order, count),
                 context.getDeadline());
     return matches != null ? matches : findByOperators(slice, range, order, after, limit);
   }
 
   private List<Scan.Position> findUnion(
-      List<Selection> union, PinnedSlice slice, IdRange range, Order order, int limit) {
+      List<Selection> union, @Nullable HeaderPrefilter unionPrefilter, PinnedSlice slice, IdRange range, Order order, int limit) {
     Field field = order.field();
     List<Output> outputs = field == null ? List.of() : List.of(new Output.HeaderValue(field));
     List<Scan.Position> matches = List.of();
@@ -150,7 +153,7 @@ final class SliceSearch {
         FindResult result =
             slice.executeWithPrefilter(
                 new Subquery.Find(selection, order, limit, outputs),
-                prefilter,
+                unionPrefilter,
                 context.getDeadline());
         matches = Positions.merge(matches, toPositions(result, order), order, limit);
       }
@@ -190,25 +193,27 @@ final class SliceSearch {
             context,
             admitted ->
                 federation
-                    .openSearch(slice, rowFilter, prefilter, admitted)
+                    .openSearch(slice, rowFilter, leadingFilter, prefilter, admitted)
                     .findMatches(new DocumentSearch.Request(bounded, order, after, limit, true))
                     .next(limit, limit));
   }
 
   /**
-   * A residual row filter that is a barrier reads every document within the bounds, so they must
-   * not depend on hidden documents, as those of zone maps and dictionaries do.
+   * The operators' work grows with the bounds, so those must not depend on hidden documents, as the
+   * bounds of zone maps and dictionaries do.
    */
   private IdRange findBounds(PinnedSlice slice, Selection candidates) {
-    if (prefilter == null || rowFilter.equals(Expression.TRUE)) {
+    if (!rowFilter.hidesDocuments()) {
       return slice.execute(new Subquery.Bounds(candidates), context.getDeadline());
     }
     IdRange bounds = federation.createEmptyRange();
     for (Order order : List.of(Order.IDENTITY_ASCENDING, Order.IDENTITY_DESCENDING)) {
-      for (Scan.Position match :
-          findUnion(List.of(candidates), slice, candidates.range(), order, 1)) {
-        bounds = bounds.span(IdRange.closed(match.id(), match.id()));
+      List<Scan.Position> matches =
+          findUnion(List.of(candidates), prefilter, slice, candidates.range(), order, 1);
+      if (matches.isEmpty()) {
+        break;
       }
+      bounds = bounds.span(IdRange.closed(matches.getFirst().id(), matches.getFirst().id()));
     }
     return bounds;
   }

@@ -70,7 +70,7 @@ final class ViewClient {
       MaterializedView view, List<ViewDirectory.ViewShard> shards) {
     ViewOperation.Find find =
         new ViewOperation.Find(
-            Condition.Any.FALSE, Expression.TRUE, Order.IDENTITY_ASCENDING, null, 0);
+            Condition.Any.FALSE, ViewRowFilter.NONE, Order.IDENTITY_ASCENDING, null, 0);
     return new ViewClient(
             planner, snapshot, QueryContext.createUnlimited(context.getDeadline()), null)
         .call(view, shards, _ -> find);

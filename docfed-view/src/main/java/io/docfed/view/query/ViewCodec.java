@@ -73,7 +73,7 @@ final class ViewCodec {
       case ViewOperation.Find find -> {
         output.writeByte(FIND);
         writeCondition(output, find.condition());
-        ExpressionCodec.write(output, find.rowFilter());
+        writeRowFilter(output, find.rowFilter());
         writeField(output, find.order().field());
         output.writeBoolean(find.order().descending());
         output.writeBoolean(find.after() != null);
@@ -85,7 +85,7 @@ final class ViewCodec {
       case ViewOperation.Aggregate aggregate -> {
         output.writeByte(AGGREGATE);
         writeCondition(output, aggregate.condition());
-        ExpressionCodec.write(output, aggregate.rowFilter());
+        writeRowFilter(output, aggregate.rowFilter());
         WireLists.write(output, aggregate.grouping().keyFields(), ViewCodec::writeField);
         WireLists.write(output, aggregate.grouping().measures(), ViewCodec::writeMeasure);
       }
@@ -115,20 +115,29 @@ final class ViewCodec {
       case FIND ->
           new ViewOperation.Find(
               readCondition(schema, input),
-              ExpressionCodec.read(schema, input),
+              readRowFilter(schema, input),
               new Order(readField(schema, input), input.readBoolean()),
               input.readBoolean() ? readPosition(input) : null,
               input.readVarInt());
       case AGGREGATE ->
           new ViewOperation.Aggregate(
               readCondition(schema, input),
-              ExpressionCodec.read(schema, input),
+              readRowFilter(schema, input),
               new ViewGrouping(
                   WireLists.read(input, _ -> Objects.requireNonNull(readField(schema, input))),
                   WireLists.read(input, _ -> readMeasure(schema, input))));
       case FETCH -> new ViewOperation.Fetch((Subquery.Fetch) SubqueryCodec.read(schema, input));
       default -> throw new IllegalArgumentException("unknown operation tag " + tag);
     };
+  }
+
+  private static void writeRowFilter(ByteWriter output, ViewRowFilter rowFilter) {
+    ExpressionCodec.write(output, rowFilter.expression());
+    writeCondition(output, rowFilter.condition());
+  }
+
+  private static ViewRowFilter readRowFilter(Schema schema, ByteReader input) {
+    return new ViewRowFilter(ExpressionCodec.read(schema, input), readCondition(schema, input));
   }
 
   static byte[] encodeResponse(ViewOperation<?> operation, ViewResponse<?> response) {

@@ -20,19 +20,18 @@ sealed interface ViewOperation<R> {
    * Returns the first matches in the order. Fewer than limit means that the covered ids have no
    * more.
    *
-   * @param rowFilter the user's row filter, which the condition implies, or TRUE
    * @param after resumes an order by a field. The call's range resumes an order by identity
    */
   record Find(
       Condition condition,
-      Expression rowFilter,
+      ViewRowFilter rowFilter,
       Order order,
       Scan.@Nullable Position after,
       int limit)
       implements ViewOperation<List<Scan.Position>> {}
 
   /** Returns partial aggregates of the matches. */
-  record Aggregate(Condition condition, Expression rowFilter, ViewGrouping grouping)
+  record Aggregate(Condition condition, ViewRowFilter rowFilter, ViewGrouping grouping)
       implements ViewOperation<Groups> {}
 
   /** Returns one result for each slice that holds some of the ids. */

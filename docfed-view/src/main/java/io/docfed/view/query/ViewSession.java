@@ -209,7 +209,7 @@ final class ViewSession implements ViewAccess.Session {
             client,
             choice.view(),
             translated,
-            createTranslator(choice.view()).translateRowFilter(translated, runner.getRowFilter()),
+            createTranslator(choice.view()).translateRowFilter(runner.getRowFilter()),
             planner.getFanOutHistory(),
             Suppliers.memoize(() -> planFallback(covered, viewNeeds, views, choice.view())));
     return choice.countGaps() == 0

@@ -186,14 +186,14 @@ abstract class ViewFixture {
     }
   }
 
-  /** A prefilter must not omit a document that passed it at the slice's snapshot. */
+  /** A prefilter keeps each document that passed it at the snapshot, and a barrier no other. */
   private static void checkPrefilter(
       MaterializedView view, PinnedSlice slice, Collection<Document> documents) {
     Fragment header = view.schema().getHeader();
     for (Field field : header.fields()) {
       if (field.type().isText() && view.holds(field)) {
         HeaderPrefilter prefilter =
-            new HeaderPrefilter(header, Map.of(field, value -> !"code1".equals(value)));
+            new HeaderPrefilter(header, Map.of(field, value -> !"code1".equals(value)), null);
         Subquery.Find find =
             new Subquery.Find(
                 Selection.of().withRange(slice.getRange()),
@@ -210,6 +210,14 @@ abstract class ViewFixture {
                 expectedIds.subtract(
                     slice.executeWithPrefilter(find, prefilter, Deadline.createUnlimited()).ids()))
             .isEmpty();
+        HeaderPrefilter.Barrier barrier =
+            new HeaderPrefilter.Barrier(
+                List.of(field), false, () -> (_, values) -> prefilter.mayMatch(values));
+        HeaderPrefilter exact = new HeaderPrefilter(header, Map.of(), barrier);
+        IdList visibleIds =
+            slice.executeWithPrefilter(find, exact, Deadline.createUnlimited()).ids();
+        assertThat(visibleIds.intersect(IdList.copyOf(documents.stream().map(Document::id).toList())))
+            .isEqualTo(expectedIds);
       }
     }
   }

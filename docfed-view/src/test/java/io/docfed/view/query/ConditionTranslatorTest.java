@@ -55,9 +55,9 @@ class ConditionTranslatorTest {
             new ReaderOptions(parameters, false, true, false, analyzeFilter(ROW_FILTER)));
     FilterNormalizer normalizer = new FilterNormalizer(FEDERATION, parameters);
     Condition condition = normalizer.normalize(analyzeFilter(ROW_FILTER + " AND (" + filter + ")"));
-    return translator.translateRowFilter(
-        Objects.requireNonNull(translator.translate(condition)),
-        normalizer.normalize(analyzeFilter(ROW_FILTER)));
+    return translator
+        .translateRowFilter(normalizer.normalize(analyzeFilter(ROW_FILTER)))
+        .findLeadingExpression(Objects.requireNonNull(translator.translate(condition)));
   }
 
   private static Expression analyzeFilter(String filter) {

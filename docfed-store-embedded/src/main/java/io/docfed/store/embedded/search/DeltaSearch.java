@@ -31,13 +31,7 @@ final class DeltaSearch extends SourceSearch {
 
   @Override
   void scan(int start, int end, boolean descending, int expectedCount, BatchSink sink) {
-    IdList boundIds = getIds(start, end);
-    BatchSink tests = (ordinals, count) -> sink.accept(ordinals, filter(ordinals, count));
-    if (boundIds == null) {
-      scanAll(start, end, descending, tests);
-    } else {
-      scanIds(boundIds, start, end, descending, tests);
-    }
+    scanEachDocument(start, end, descending, this::matches, sink);
   }
 
   @Override
@@ -48,17 +42,6 @@ final class DeltaSearch extends SourceSearch {
     while (from < to && !matches(to - 1)) {
       to--;
     }
-  }
-
-  private int filter(int[] ordinals, int count) {
-    context.recordWork(count);
-    int matchCount = 0;
-    for (int i = 0; i < count; i++) {
-      if (matches(ordinals[i])) {
-        ordinals[matchCount++] = ordinals[i];
-      }
-    }
-    return matchCount;
   }
 
   private boolean matches(int ordinal) {

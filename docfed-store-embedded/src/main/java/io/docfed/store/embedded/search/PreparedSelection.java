@@ -16,6 +16,7 @@ import io.docfed.store.embedded.state.DocumentSource;
 import io.docfed.store.embedded.state.SegmentView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A selection, with the work done that is the same for every source. For one thread. */
@@ -86,20 +87,39 @@ final class PreparedSelection {
       return null;
     }
     IdRange searchedRange = ids == null ? range : ids.getRange();
-    SourceSearch search =
-        switch (source) {
-          case SegmentView segment ->
-              new SegmentSearch(segment, searchedRange, ids, context, addPrefilter(segment));
-          case Delta delta ->
-              new DeltaSearch(
-                  delta,
-                  searchedRange,
-                  ids,
-                  context,
-                  atoms,
-                  delta.createCondition(selection.atoms()));
-        };
+    SourceSearch search = createSearch(source, searchedRange, ids);
     return search.from < search.to ? search : null;
+  }
+
+  private SourceSearch createSearch(DocumentSource source, IdRange range, @Nullable IdList ids) {
+    HeaderPrefilter prefilter = context.getPrefilter();
+    HeaderPrefilter.Barrier barrier = prefilter == null ? null : prefilter.barrier();
+    if (prefilter != null
+        && barrier != null
+        && !(barrier.isDecidedByFields() && canApplyPredicates(prefilter, source))) {
+      return new BarrierSearch(
+          source, range, ids, context, barrier.testFactory().get(), selection.atoms());
+    }
+    return switch (source) {
+      case SegmentView segment -> new SegmentSearch(segment, range, ids, context, addPrefilter(segment));
+      case Delta delta ->
+          new DeltaSearch(delta, range, ids, context, atoms, delta.createCondition(selection.atoms()));
+    };
+  }
+
+  /** Returns whether the source's own search omits every document that fails a predicate. */
+  private static boolean canApplyPredicates(HeaderPrefilter prefilter, DocumentSource source) {
+    Table table =
+        source instanceof SegmentView view ? view.segment().findTable(Schema.HEADER_INDEX) : null;
+    return table == null
+        || prefilter.predicatesByField().entrySet().stream()
+            .allMatch(entry -> findValues(table.getColumn(entry.getKey()), entry.getValue()) != null);
+  }
+
+  /** Returns values that include all of the column's that pass, or null if no list can. */
+  private static @Nullable List<String> findValues(
+      StoredColumn column, Predicate<@Nullable Object> predicate) {
+    return column.hasNulls() && predicate.test(null) ? null : column.findDistinctStrings();
   }
 
   /** Returns the atoms, with the prefilter as further filters of the header's atom. */
@@ -123,9 +143,8 @@ final class PreparedSelection {
         .predicatesByField()
         .forEach(
             (field, predicate) -> {
-              StoredColumn column = table.getColumn(field);
-              List<String> strings = column.findDistinctStrings();
-              if (strings != null && !(column.hasNulls() && predicate.test(null))) {
+              List<String> strings = findValues(table.getColumn(field), predicate);
+              if (strings != null) {
                 List<Object> values = new ArrayList<>(strings);
                 values.removeIf(predicate.negate());
                 for (FieldFilter filter : List.copyOf(headerFilters)) {

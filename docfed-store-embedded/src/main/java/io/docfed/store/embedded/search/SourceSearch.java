@@ -5,10 +5,11 @@ import io.docfed.model.id.IdRange;
 import io.docfed.store.embedded.segment.BatchSink;
 import io.docfed.store.embedded.state.DocumentSource;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the documents of a selection in one source. Ranges of ordinals exclude their end. */
-abstract sealed class SourceSearch permits SegmentSearch, DeltaSearch {
+abstract sealed class SourceSearch permits SegmentSearch, DeltaSearch, BarrierSearch {
   final DocumentSource source;
   final ReadContext context;
 
@@ -84,6 +85,28 @@ abstract sealed class SourceSearch permits SegmentSearch, DeltaSearch {
         }
         count = 0;
       }
+    }
+  }
+
+  /** Passes on the ordinals in start..end that are among the bound ids and pass the test. */
+  final void scanEachDocument(
+      int start, int end, boolean descending, IntPredicate test, BatchSink sink) {
+    BatchSink tests =
+        (ordinals, count) -> {
+          context.recordWork(count);
+          int matchCount = 0;
+          for (int i = 0; i < count; i++) {
+            if (test.test(ordinals[i])) {
+              ordinals[matchCount++] = ordinals[i];
+            }
+          }
+          return sink.accept(ordinals, matchCount);
+        };
+    IdList boundIds = getIds(start, end);
+    if (boundIds == null) {
+      scanAll(start, end, descending, tests);
+    } else {
+      scanIds(boundIds, start, end, descending, tests);
     }
   }
 

@@ -66,7 +66,7 @@ final class TopKSearch {
       if (search == null) {
         continue;
       }
-      NumberColumn column = findDenseColumn(search.source);
+      NumberColumn column = search instanceof SegmentSearch ? findDenseColumn(search.source) : null;
       if (column != null
           && !selection.hasBoundIds()
           && scanValueRanges(sourceNumber, (SegmentSearch) search, selection)) {
