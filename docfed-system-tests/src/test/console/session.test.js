@@ -15,6 +15,18 @@ provider.issuer.url = `http://127.0.0.1:${OIDC_PORT}`;
 const CLAIMS = { sub: "olga", aud: "docfed", roles: ["officer"] };
 provider.service.on("beforeTokenSigning", (token) => Object.assign(token.payload, CLAIMS));
 after(() => provider.stop());
+await callApi("role-policies/officer", { method: "PUT", body: {} });
+
+testInBrowser("a JWT whose role has no policy is refused with that reason", async (page) => {
+  const token = await provider.issuer.buildToken({
+    scopesOrTransform: (_, payload) => Object.assign(payload, CLAIMS, { roles: ["analyst"] }),
+  });
+  await page.goto(MEDIATOR_URL);
+  await page.getByLabel("Token").fill(token);
+  await page.getByLabel("Token").press("Enter");
+  await waitForText(page, "its role analyst has no policy");
+  await page.getByLabel("Token").waitFor();
+});
 
 testInBrowser("OpenID Connect signs in with PKCE, and returns to the draft after the token expires", async (page) => {
   const { id } = await createDossier();

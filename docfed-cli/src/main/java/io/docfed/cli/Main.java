@@ -41,6 +41,7 @@ import picocli.CommandLine.Command;
       ImportCommand.class,
       GenerateCommand.class,
       UserCommand.class,
+      RoleCommand.class,
       TokenCommand.class,
       QueriesCommand.class,
       BackupCommand.class,

@@ -27,31 +27,9 @@ final class UserCommand {
               paramLabel = "ROLE",
               description = "analyst, officer or administrator.")
           String role,
-      @Option(
-              names = "--row-filter",
-              paramLabel = "SQL",
-              description = "The user sees only documents whose header satisfies this predicate.")
-          @Nullable String rowFilter,
-      @Option(
-              names = "--hide",
-              split = ",",
-              paramLabel = "FIELD",
-              description =
-                  "A header field, a collection or COLLECTION.FIELD that the user cannot read.")
-          @Nullable List<String> hiddenFields,
-      @Option(
-              names = "--replace-policy",
-              description = "Remove the parts of the stored policy that are not given.")
-          boolean replacesPolicy)
+      @Mixin PolicyOptions policy)
       throws IOException, InterruptedException {
-    ObjectNode body = MediatorClient.createObject().put("role", role);
-    if (rowFilter != null || replacesPolicy) {
-      body.put("row_filter", rowFilter);
-    }
-    if (hiddenFields != null || replacesPolicy) {
-      Objects.requireNonNullElse(hiddenFields, List.<String>of())
-          .forEach(body.putArray("hidden_fields")::add);
-    }
+    ObjectNode body = policy.toJson().put("role", role);
     System.out.println(ApiCall.send(connection, "PUT", "/v1/users/" + ApiCall.escape(name), body));
   }
 

@@ -126,7 +126,7 @@ public final class ClientServer implements AutoCloseable {
         Stream.of(
                 new QueryEndpoints(schema, queries).listRoutes(),
                 new AmendmentEndpoints(schema, new VersionedAmendments(runtimes)).listRoutes(),
-                new AccountEndpoints(accounts, schema).listRoutes(),
+                new AccountEndpoints(accounts, () -> runtimes.getCurrent().getFederation()).listRoutes(),
                 new CatalogEndpoints(runtimes::getCurrent).listRoutes(),
                 new ImportEndpoint(() -> runtimes.getCurrent().mediator()).listRoutes(),
                 monitoring.listRoutes(),

@@ -277,7 +277,7 @@ paths:
     put:
       operationId: putUser
       summary: Create or change a user
-      description: An omitted row_filter or hidden_fields keeps its stored value. null and [] remove it.
+      description: An omitted part of the policy keeps its stored value. null and [] remove it. A policy that cannot be enforced is refused.
       x-role: administrator
       requestBody:
         required: true
@@ -288,6 +288,45 @@ paths:
     delete:
       operationId: deleteUser
       summary: Delete a user and the user's tokens
+      x-role: administrator
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/role-policies:
+    get:
+      operationId: listRolePolicies
+      summary: List the roles that a JWT without a stored user can claim
+      x-role: administrator
+      responses:
+        "200":
+          description: The roles that have a policy.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [role_policies]
+                properties:
+                  role_policies: {type: array, items: {$ref: "#/components/schemas/RolePolicy"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/role-policies/{role}:
+    parameters:
+      - {name: role, in: path, required: true, schema: {enum: [analyst, officer, administrator]}}
+    put:
+      operationId: putRolePolicy
+      summary: Accept JWTs that claim a role, under a policy
+      description: An omitted part of the policy keeps its stored value, as for a user.
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RolePolicy"}}}
+      responses:
+        "200":
+          description: The stored policy.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RolePolicy"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRolePolicy
+      summary: Stop accepting JWTs by their claim of a role
       x-role: administrator
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -565,6 +604,17 @@ components:
         role: {enum: [analyst, officer, administrator]}
         row_filter: {type: [string, "null"], description: An SQL predicate over header fields.}
         hidden_fields: {$ref: "#/components/schemas/Names"}
+        trusted_rules: {$ref: "#/components/schemas/Names"}
+        problem: {type: string, readOnly: true, description: Why the stored policy cannot be enforced. The user's queries and amendments are refused.}
+    RolePolicy:
+      type: object
+      additionalProperties: false
+      properties:
+        role: {enum: [analyst, officer, administrator], readOnly: true}
+        row_filter: {type: [string, "null"]}
+        hidden_fields: {$ref: "#/components/schemas/Names"}
+        trusted_rules: {$ref: "#/components/schemas/Names"}
+        problem: {type: string, readOnly: true}
     Token:
       type: object
       required: [token_id, user, issued_at, expires_at]

@@ -17,6 +17,14 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+import io.docfed.mediator.access.AccessPolicy;
+import io.docfed.mediator.access.Role;
+import io.docfed.server.auth.AccountDirectory;
+import io.docfed.server.auth.CommitLogAccountStore;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.Set;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -61,33 +69,63 @@ class AccessControlTest extends ClusterTestBase {
   }
 
   @Test
-  void namesNoSourceIfAPartitioningFieldIsHidden() {
-    String definition = "{\"role\": \"officer\", \"hidden_fields\": [\"%s\"]}";
-    String amendment = "{\"type\": \"orders\", \"id\": 4, \"set\": {\"customer\": \"x\"}}";
-    for (String field : List.of("region", "total")) {
-      ApiClient client =
-          new ApiClient(cluster.server, cluster.createUser("placed", definition.formatted(field)));
-      boolean showsSources = field.equals("total");
-      JsonNode preview = client.post("/v1/amendment-previews", amendment).getOk();
-      assertThat(preview.toString().contains("north")).isEqualTo(showsSources);
-      JsonNode answer =
-          client.query("EXPLAIN ANALYZE SELECT customer FROM orders WHERE order_id = 4").getOk();
-      assertThat(answer.at("/stats/sources_contacted").isEmpty()).isNotEqualTo(showsSources);
+  void refusesToHideAPartitioningFieldUnlessTheRowFilterFixesIt() {
+    String policy = "\"hidden_fields\": [\"region\"], \"row_filter\": \"%s\"}";
+    String definition = "{\"role\": \"analyst\", " + policy;
+    for (String rowFilter : List.of("true", "region IN ('N', 'S')", "region = 'N' OR total > 1")) {
+      admin
+          .send("PUT", "/v1/users/placed", definition.formatted(rowFilter))
+          .assertError(ErrorCode.INVALID_REQUEST, "it hides region, which decides the source");
+      admin
+          .send("PUT", "/v1/role-policies/analyst", "{" + policy.formatted(rowFilter))
+          .assertError(ErrorCode.INVALID_REQUEST, "it hides region");
     }
+    String token = cluster.createUser("placed", definition.formatted("'N' = region AND total > 0"));
+    ApiClient client = new ApiClient(cluster.server, token);
+    assertThat(client.query("SELECT * FROM orders WHERE order_id <= 4").listOrderIds())
+        .containsExactly(4L, 2L);
   }
 
   @Test
-  void omitsCountersIfAPartitioningFieldIsHidden() {
-    String definition = "{\"role\": \"analyst\", \"hidden_fields\": [\"%s\"]}";
-    for (String field : List.of("region", "total")) {
-      ApiClient client =
-          new ApiClient(cluster.server, cluster.createUser("counter", definition.formatted(field)));
-      boolean showsCounters = field.equals("total");
-      assertThat(client.get("/v1/metrics").status()).isEqualTo(showsCounters ? 200 : 403);
-      assertThat(client.get("/v1/cluster").getOk().findValues("served_request_count"))
-          .isNotEmpty()
-          .matches(counts -> counts.stream().anyMatch(JsonNode::isNumber) == showsCounters);
+  void storedPolicyThatCannotBeEnforcedGrantsNothingUntilItIsCorrected() {
+    AccountDirectory accounts =
+        new AccountDirectory(
+            new CommitLogAccountStore(cluster.log),
+            Clock.systemUTC(),
+            System::nanoTime);
+    accounts.putUser("earlier", Role.OFFICER, _ -> new AccessPolicy(null, Set.of("region")));
+    String token = Tokens.generateToken();
+    accounts.addToken("earlier", token, Duration.ofHours(1));
+    ApiClient client = new ApiClient(cluster.server, token);
+    for (ApiClient.Answer answer :
+        List.of(
+            client.query("SELECT customer FROM orders"),
+            client.get("/v1/documents/orders/4"),
+            client.get("/v1/documents/orders/4/history"),
+            client.post(
+                "/v1/amendment-previews",
+                "{\"type\": \"orders\", \"id\": 4, \"set\": {\"customer\": \"x\"}}"))) {
+      answer.assertError(ErrorCode.FORBIDDEN, "the policy cannot be enforced");
     }
+    assertThat(client.get("/v1/metrics").status()).isEqualTo(403);
+    assertThat(admin.get("/v1/users").getOk().findValuesAsText("problem"))
+        .singleElement(STRING)
+        .contains("it hides region");
+
+    admin.send("PUT", "/v1/users/earlier", "{\"role\": \"officer\", \"hidden_fields\": [\"total\"]}").getOk();
+    client.query("SELECT customer FROM orders").getOk();
+    assertThat(client.get("/v1/metrics").status()).isEqualTo(200);
+  }
+
+  @Test
+  void rolePolicyKeepsItsOmittedParts() {
+    admin.send("PUT", "/v1/role-policies/officer", "{\"row_filter\": \"region = 'N'\"}").getOk();
+    admin.send("PUT", "/v1/role-policies/officer", "{\"hidden_fields\": [\"total\"]}").getOk();
+    assertThat(admin.get("/v1/role-policies").getOk().get("role_policies"))
+        .hasToString(
+            "[{\"role\":\"officer\",\"row_filter\":\"region = 'N'\",\"hidden_fields\":[\"total\"]}]");
+    admin.send("DELETE", "/v1/role-policies/officer", "").getOk();
+    admin.send("DELETE", "/v1/role-policies/officer", "").assertError(ErrorCode.NOT_FOUND, "");
   }
 
   private static ApiClient.Answer call(ApiClient client, OpenApi.Operation operation) {

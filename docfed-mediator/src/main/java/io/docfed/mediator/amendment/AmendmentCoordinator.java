@@ -551,7 +551,7 @@ public final class AmendmentCoordinator implements AmendmentService {
   }
 
   private PolicyGuard getGuard(Principal principal) {
-    return guards.get(principal.policy(), policy -> new PolicyGuard(schema, policy));
+    return guards.get(principal.policy(), policy -> new PolicyGuard(context.federation(), policy));
   }
 
   @Override

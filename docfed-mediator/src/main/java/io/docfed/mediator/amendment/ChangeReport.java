@@ -247,16 +247,21 @@ final class ChangeReport {
         throw Refusals.createNotFound(schema, id);
       }
     }
-    long oldestVersion = page.isEmpty() ? 0 : page.getLast().getNumber();
-    boolean hasMore = !page.isEmpty() && !reader.readPage(oldestVersion, 1).isEmpty();
     JsonGenerator json = createGenerator(output);
     json.writeStartObject();
     json.writeArrayFieldStart("amendments");
-    for (Commit.Amendment commit : page) {
-      writeAmendment(json, commit);
+    long oldestVersion = 0;
+    // The log returns fewer commits if they are large. One beyond the limit shows that more follow.
+    for (int remaining = limit; remaining > 0 && !page.isEmpty(); ) {
+      for (Commit.Amendment commit : page) {
+        writeAmendment(json, commit);
+      }
+      remaining -= page.size();
+      oldestVersion = page.getLast().getNumber();
+      page = reader.readPage(oldestVersion, Math.max(1, remaining));
     }
     json.writeEndArray();
-    json.writeObjectField("next_before", hasMore ? oldestVersion : null);
+    json.writeObjectField("next_before", page.isEmpty() ? null : oldestVersion);
     json.writeEndObject();
     json.flush();
   }
@@ -275,10 +280,7 @@ final class ChangeReport {
     private final DocumentId id;
     private Row header;
 
-    /** The fields of the row filter, except those of read-only parts other than the root. */
-    private final List<Field> trackedFields;
-
-    /** The tracked fields whose values no commit has supplied since {@link #resetHeader}. */
+    /** The row filter's fields whose values no commit has supplied since {@link #resetHeader}. */
     private final Set<Field> unknownFields = new HashSet<>();
 
     /** The root's {@code _version} before the commit that was undone last, or 0 if unknown. */
@@ -292,12 +294,8 @@ final class ChangeReport {
       Snapshot snapshot = context.log().readSnapshot(Deadline.createUnlimited());
       DocumentDraft draft = context.readDraft(context.createReader(id, snapshot), guard);
       draft.checkExists(guard);
-      AmendmentRequest.Patch readOnlyValues = draft.readFilterValues(guard);
-      header = readOnlyValues.applyTo(requireNonNull(draft.getHeader()));
-      trackedFields =
-          guard.getFilterFields().stream()
-              .filter(field -> !readOnlyValues.fields().contains(field))
-              .toList();
+      header = requireNonNull(draft.getHeader());
+      guard.checkHistoryAccess(header);
       rootVersion = getVersion(header);
       undoneVersion = snapshot.number() + 1;
     }
@@ -359,8 +357,8 @@ final class ChangeReport {
 
     /** Discards the header's values, because the earlier commits are another document's. */
     private void resetHeader() {
-      patchHeader(trackedFields, null);
-      unknownFields.addAll(trackedFields);
+      patchHeader(guard.getFilterFields(), null);
+      unknownFields.addAll(guard.getFilterFields());
     }
 
     /** The row is null if the sources of the fields had none, so that their values were null. */

@@ -77,9 +77,6 @@ final class ChangeRouter {
   @Nullable StoredHeader routeHeader(
       @Nullable StoredHeader stored, @Nullable Row after, Sink sink) {
     Row before = stored == null ? null : stored.row();
-    if (after != null) {
-      DocumentValidator.checkRowSize(federation.getSchema().getHeader(), before, after);
-    }
     for (ViewGroup group : headerGroups) {
       if (after != null && (before == null || !hasEqualValues(group.fields(), before, after))) {
         DocumentValidator.checkHeaderGroup(group, before, after);

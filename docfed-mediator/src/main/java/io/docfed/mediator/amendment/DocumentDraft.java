@@ -283,9 +283,11 @@ final class DocumentDraft {
           create
               .items()
               .forEachItem(
-                  (collection, item) ->
-                      router.routeItem(
-                          headerChange, new RowChange(collection.index(), null, item), sink));
+                  (collection, item) -> {
+                    guard.checkRowSize(collection, null, item);
+                    router.routeItem(
+                        headerChange, new RowChange(collection.index(), null, item), sink);
+                  });
       case AmendmentRequest.Drop _ -> {
         unmappedData.checkRemovals(headerChange, List.of());
         evictItems(headerChange, Map.of(), sink);

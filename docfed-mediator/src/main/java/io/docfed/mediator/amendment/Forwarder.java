@@ -45,6 +45,8 @@ final class Forwarder implements AutoCloseable {
       Values.write(output, principal.policy().rowFilter());
       Codecs.writeList(
           output, principal.policy().hiddenFields(), (name, target) -> target.writeString(name));
+      Codecs.writeList(
+          output, principal.policy().trustedRules(), (name, target) -> target.writeString(name));
       output.writeVarLong(epoch);
       return output.toByteArray();
     }
@@ -58,6 +60,7 @@ final class Forwarder implements AutoCloseable {
               Role.valueOf(input.readString()),
               new AccessPolicy(
                   (String) Values.read(input),
+                  Set.copyOf(Codecs.readList(input, ByteReader::readString)),
                   Set.copyOf(Codecs.readList(input, ByteReader::readString)))),
           input.readVarLong());
     }

@@ -5,11 +5,16 @@ import io.docfed.mediator.read.Projection;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.ViewGroup;
+import io.docfed.model.expression.Expression;
+import io.docfed.planner.logical.Expressions;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentValidator;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.planner.sql.DocumentAccess;
@@ -22,15 +27,17 @@ import org.slf4j.LoggerFactory;
 final class PolicyGuard {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyGuard.class);
 
+  private final Federation federation;
   private final Schema schema;
   private final AccessPolicy policy;
   private final DocumentAccess access;
   private final List<Field> filterFields;
 
-  PolicyGuard(Schema schema, AccessPolicy policy) {
-    this.schema = schema;
+  PolicyGuard(Federation federation, AccessPolicy policy) {
+    this.federation = federation;
+    schema = federation.getSchema();
     this.policy = policy;
-    access = policy.compile(schema);
+    access = policy.compileForRequests(schema, federation.getPartitioningFields());
     filterFields = Projection.readBy(schema, List.of(access.getRowFilter())).headerFields();
   }
 
@@ -79,12 +86,52 @@ final class PolicyGuard {
     return new DocfedException(error.getCode(), refusal.redactedMessage);
   }
 
-  /** Must precede the check of the whole row's size, whose outcome depends on hidden texts. */
+  /** Throws LIMIT_EXCEEDED for a row that grows too large, whatever the length of hidden texts. */
   void checkRowSize(Fragment fragment, @Nullable Row before, @Nullable Row after) {
-    if (before != null && after != null && !policy.hiddenFields().isEmpty()) {
+    if (after == null) {
+      return;
+    }
+    if (before == null || policy.hiddenFields().isEmpty()) {
+      DocumentValidator.checkRowSize(fragment, before, after);
+    } else {
       DocumentValidator.checkVisibleRowSize(
           fragment, access.getVisibleFields(fragment), before, after);
     }
+  }
+
+  /**
+   * Refuses the history of a visible document if a read-only source holds a field of the row
+   * filter. Its earlier values are unknown, so an amendment may be from when it hid the document.
+   */
+  void checkHistoryAccess(Row header) {
+    for (Field field : filterFields) {
+      if (!field.equals(Schema.VERSION_FIELD) && mayHaveChangedUnrecorded(field, header)) {
+        throw new DocfedException(
+            ErrorCode.FORBIDDEN,
+            "you cannot read this history: your row filter tests %s, whose earlier values in a read-only source are unknown"
+                .formatted(field));
+      }
+    }
+  }
+
+  private boolean mayHaveChangedUnrecorded(Field field, Row header) {
+    ViewGroup group = federation.getGroup(field);
+    List<Source> readOnlySources = group.sources().stream().filter(Source::readOnly).toList();
+    if (!group.isRoot()) {
+      return !readOnlySources.isEmpty();
+    }
+    // A managed root has a commit for each change, and the only read-only view may fix the value.
+    return readOnlySources.stream().anyMatch(source -> ChangeRouter.holdsDocument(source, header))
+        && !(readOnlySources.size() == 1 && selectsOneValue(readOnlySources.getFirst(), field));
+  }
+
+  private static boolean selectsOneValue(Source source, Field field) {
+    return source.getHeaderSelection().stream()
+        .anyMatch(
+            filter ->
+                filter instanceof FieldFilter.In(Field tested, List<Object> values)
+                    && tested.equals(field)
+                    && values.size() == 1);
   }
 
   /** A user cannot put a document where they could not see it. */
@@ -104,6 +151,7 @@ final class PolicyGuard {
     switch (operation) {
       case AmendmentRequest.Update update -> {
         checkFields(update.header().fields());
+        checkFilterInputs(update.header().fields());
         update
             .edits()
             .forEach(
@@ -120,6 +168,21 @@ final class PolicyGuard {
       case AmendmentRequest.Drop _ ->
           throw new DocfedException(
               ErrorCode.FORBIDDEN, "a user from whom fields are hidden cannot drop a document");
+    }
+  }
+
+  /** Under {@code amount <= credit_limit}, {@link #checkResult} would compare with a hidden limit. */
+  private void checkFilterInputs(List<Field> writtenFields) {
+    for (Expression conjunct : Expressions.getConjuncts(access.getRowFilter())) {
+      List<Field> inputs = Projection.readBy(schema, List.of(conjunct)).headerFields();
+      for (Field field : writtenFields) {
+        if (inputs.contains(field) && !inputs.stream().allMatch(this::isVisible)) {
+          throw new DocfedException(
+              ErrorCode.FORBIDDEN,
+              "you cannot change %s: your row filter tests it together with a hidden field"
+                  .formatted(field));
+        }
+      }
     }
   }
 

@@ -11,7 +11,9 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
+import java.util.Set;
 import io.docfed.planner.sql.AnalyzedStatement;
 import io.docfed.planner.sql.DocumentAccess;
 import io.docfed.planner.sql.StatementTemplate;
@@ -68,12 +70,12 @@ final class PlanCache {
     }
   }
 
-  PlanCache(Schema schema) {
+  PlanCache(Schema schema, Set<Field> partitioningFields) {
     accessByPolicy =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MAX_POLICY_COUNT)
-            .build(policy -> policy.compile(schema));
+            .build(policy -> policy.compileForRequests(schema, partitioningFields));
   }
 
   static List<@Nullable DataType> getLiteralTypes(List<@Nullable Object> values) {

@@ -51,7 +51,7 @@ public final class QueryEngine implements QueryService {
       SpillSettings spillSettings) {
     this.readers = readers;
     this.snapshots = snapshots;
-    this.plans = new PlanCache(schema);
+    this.plans = new PlanCache(schema, readers.getPartitioningFields());
     this.cursors = new CursorCodec(secret);
     this.spillSettings = spillSettings;
   }
@@ -178,7 +178,7 @@ public final class QueryEngine implements QueryService {
     @Nullable Object[] slots = entry.bind(original.parameters(), original.time());
     AnalyzedStatement.Mode mode = statement.analysis().mode();
     boolean isAnalyze = mode == AnalyzedStatement.Mode.EXPLAIN_ANALYZE;
-    boolean isTraced = isAnalyze && !hidesSubqueries(statement.query().getAccess());
+    boolean isTraced = isAnalyze && !statement.query().getAccess().restrictsRows();
     QueryRequest request =
         mode == AnalyzedStatement.Mode.EXECUTE
             ? original
@@ -238,11 +238,6 @@ public final class QueryEngine implements QueryService {
     return snapshot;
   }
 
-  /** Which sources a query calls, and what they return, may depend on data that is hidden. */
-  private boolean hidesSubqueries(DocumentAccess access) {
-    return access.restrictsRows() || access.hidesPlacement(readers.getPartitioningFields());
-  }
-
   private QuerySummary summarize(
       Snapshot snapshot, @Nullable String nextCursor, DocumentAccess access, QueryContext context) {
     return new QuerySummary(
@@ -250,7 +245,7 @@ public final class QueryEngine implements QueryService {
         context.getUnreachableSources(),
         context.getUnversionedSources(),
         nextCursor,
-        hidesSubqueries(access)
+        access.restrictsRows()
             ? REDACTED_STATS
             : new QuerySummary.Stats(
                 context.getSubqueryCount(),

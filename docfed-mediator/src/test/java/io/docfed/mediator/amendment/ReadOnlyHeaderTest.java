@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Principal;
@@ -82,13 +83,21 @@ class ReadOnlyHeaderTest extends AmendmentFixture {
   }
 
   @Test
-  void userWithARowFilterReadsTheHistory() throws IOException {
+  void historyIsReadableOnlyUnderARowFilterOnManagedFields() throws IOException {
+    commit("'set': {'note': 'open'}");
     commit(ADD_ITEM.formatted(7));
-    Principal user = new Principal("ann", Role.OFFICER, new AccessPolicy("region = 'N'", Set.of()));
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
 
+    assertThat(readHistory("note = 'open'")).contains("\"after\":{\"number\":7}");
+    assertThatThrownBy(() -> readHistory("region = 'N'"))
+        .hasMessageContaining("your row filter tests region, whose earlier values");
+    assertThatThrownBy(() -> readHistory("region = 'S'")).hasMessageContaining("does not exist");
+  }
+
+  private String readHistory(String rowFilter) throws IOException {
+    Principal user = new Principal("ann", Role.OFFICER, new AccessPolicy(rowFilter, Set.of()));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
     coordinator.writeHistory(ID, Long.MAX_VALUE, 10, new ChangeFormat(0, 10, false), user, output);
-    assertThat(output.toString(UTF_8)).contains("\"after\":{\"number\":7}");
+    return output.toString(UTF_8);
   }
 
   private Row readHeader(long snapshot) {

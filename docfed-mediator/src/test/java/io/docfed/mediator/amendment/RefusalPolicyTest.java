@@ -16,6 +16,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No refusal of an amendment or a preview discloses a hidden value. */
@@ -59,12 +61,37 @@ class RefusalPolicyTest extends AmendmentFixture {
   }
 
   @Test
-  void namesNoReadOnlySourceIfAPartitioningFieldIsHidden() {
+  void refusesAStoredPolicyThatHidesAPartitioningField() {
     String change = "'upsert': {'tags': [{'tag': 'a'}]}";
     assertThat(getRefusal(change, createPolicy("secret"))).contains("archive is read-only");
     assertThat(getRefusal(change, createPolicy("region")))
-        .contains("read-only")
-        .doesNotContain("archive");
+        .startsWith("FORBIDDEN: the policy cannot be enforced: it hides region");
+  }
+
+  @Test
+  void rowFilterIsNoOracleForAHiddenField() {
+    AccessPolicy policy = new AccessPolicy("text_0 < secret AND text_1 = 'a'", Set.of("secret"));
+    commit("'set': {'secret': 'm', 'text_0': 'a', 'text_1': 'a'}");
+    assertThat(getRefusal("'set': {'text_0': 'b'}", policy))
+        .contains("you cannot change text_0")
+        .isEqualTo(getRefusal("'set': {'text_0': 'z'}", policy));
+    assertCommits("'set': {'text_1': 'a', 'text_2': 'b'}", policy);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"'set': {%s}|text_", "'upsert': {'items': [{'number': 1, %s}]}|items.text_"})
+  void rowSizeLimitIsIndependentOfHiddenTextsAboveSevenMebibytes(String format, String prefix) {
+    AccessPolicy policy =
+        createPolicy(IntStream.range(0, 8).mapToObj(i -> prefix + i).toArray(String[]::new));
+    // The header's region has one byte.
+    String largest = format.formatted("'secret': '" + "x".repeat((1 << 19) - 1) + "'");
+    commit(format.formatted(formatFields(8, "'text_%d': '" + "x".repeat(980_000) + "'")));
+    assertThat(getRefusal(largest.replaceFirst("xx", "xxxx"), policy)).contains("that you can see");
+    assertCommits(largest, policy);
+    commit(format.formatted("'secret': 'the larger row stays writable'"));
   }
 
   @ParameterizedTest
@@ -77,9 +104,12 @@ class RefusalPolicyTest extends AmendmentFixture {
     String expectedError = getRefusal(change, policy);
     commit(format.formatted("'secret': ''"));
     assertThat(getRefusal(change, policy)).startsWith("LIMIT_EXCEEDED").isEqualTo(expectedError);
-    String smallerBody =
-        createBody("smaller", format.formatted(formatFields(6, "'text_%d': " + value)));
-    assertThat(send(coordinator, smallerBody, new Principal("ann", Role.OFFICER, policy)))
+    assertCommits(format.formatted(formatFields(6, "'text_%d': " + value)), policy);
+  }
+
+  private void assertCommits(String fields, AccessPolicy policy) {
+    Principal officer = new Principal("ann", Role.OFFICER, policy);
+    assertThat(send(coordinator, createBody("accepted", fields), officer))
         .isInstanceOf(AmendmentOutcome.Committed.class);
   }
 

@@ -148,7 +148,7 @@ class EvaluationLimitsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void waitForAnotherLargeStatementEndsWithTheDeadline(boolean isCancelled) {
-    PlanCache cache = new PlanCache(OrdersFixture.SCHEMA);
+    PlanCache cache = new PlanCache(OrdersFixture.SCHEMA, Set.of());
     Deadline deadline = isCancelled ? Deadline.createUnlimited() : Deadline.afterMillis(1);
     Supplier<PlanCache.Entry> preparation =
         () ->
@@ -198,7 +198,7 @@ class EvaluationLimitsTest {
   @Test
   @SuppressWarnings("ReferenceEquality") // A hit returns the same entry.
   void planCacheWeighsParameterTypes() {
-    PlanCache cache = new PlanCache(OrdersFixture.SCHEMA);
+    PlanCache cache = new PlanCache(OrdersFixture.SCHEMA, Set.of());
     IntFunction<PlanCache.Entry> prepare =
         index ->
             cache.get("SELECT $32767 AS c" + index, List.of(), Principal.ADMINISTRATOR.policy());
@@ -224,7 +224,7 @@ class EvaluationLimitsTest {
                   default -> Set.of();
                 });
     PreparedQuery query =
-        new PlanCache(OrdersFixture.SCHEMA)
+        new PlanCache(OrdersFixture.SCHEMA, Set.of())
             .get(
                 "SELECT code, (SELECT count(*) FROM o.lines) FROM orders o",
                 List.of(),

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,7 +42,7 @@ class ResultFormatTest {
 
   @Test
   void inlineLiteralsShareAPlanButNotTheirValuesOrTypes() {
-    PlanCache plans = new PlanCache(OrdersFixture.SCHEMA);
+    PlanCache plans = new PlanCache(OrdersFixture.SCHEMA, Set.of());
     Function<String, CompiledStatement> prepare =
         filter ->
             plans

@@ -17,6 +17,7 @@ import io.docfed.model.value.Values;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -64,16 +65,16 @@ public final class DocumentValidator {
 
   /** Checks a whole item of the document that has this header. */
   public void checkItem(Fragment collection, Row header, Row item) {
+    checkRowSize(collection, null, item);
     checkChangedItem(collection, null, header, null, item);
   }
 
   /**
    * Like {@link #checkItem}, for a header and an item that replace the given ones unless those are
-   * null.
+   * null. It does not check the item's size.
    */
   public void checkChangedItem(
       Fragment collection, @Nullable Row headerBefore, Row header, @Nullable Row before, Row item) {
-    checkRowSize(collection, before, item);
     checkRequiredFields(collection, item);
     checkHolder(
         federation.getGroup(collection),
@@ -87,6 +88,16 @@ public final class DocumentValidator {
 
   /** Throws LIMIT_EXCEEDED if the row is, or grows, too large for a later amendment. */
   public static void checkRowSize(Fragment fragment, @Nullable Row before, Row after) {
+    checkGrowth(
+        fragment,
+        before,
+        after,
+        oldByteCount ->
+            oldByteCount > MAX_ROW_TEXT_BYTES ? MAX_ADOPTED_ROW_TEXT_BYTES : MAX_ROW_TEXT_BYTES);
+  }
+
+  private static void checkGrowth(
+      Fragment fragment, @Nullable Row before, Row after, LongToIntFunction limitByOldSize) {
     // A character has at most three bytes, so most rows need no count.
     if (3 * measureText(fragment.fields(), after, String::length) <= MAX_ROW_TEXT_BYTES) {
       return;
@@ -94,7 +105,7 @@ public final class DocumentValidator {
     long byteCount = measureText(fragment.fields(), after, Utf8::encodedLength);
     long oldByteCount =
         before == null ? 0 : measureText(fragment.fields(), before, Utf8::encodedLength);
-    int limit = oldByteCount > MAX_ROW_TEXT_BYTES ? MAX_ADOPTED_ROW_TEXT_BYTES : MAX_ROW_TEXT_BYTES;
+    int limit = limitByOldSize.applyAsInt(oldByteCount);
     if (byteCount > Math.max(limit, oldByteCount)) {
       throw new DocfedException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -103,8 +114,9 @@ public final class DocumentValidator {
   }
 
   /**
-   * Throws LIMIT_EXCEEDED if the visible texts grow into the space that the hidden ones could take.
-   * {@link #checkRowSize} then depends on no hidden length, unless those exceed 7 MiB together.
+   * Replaces {@link #checkRowSize} for a user who sees only some fields. The visible texts must not
+   * grow into the space that the hidden ones could take, so the outcome depends on no hidden length
+   * up to the limit of an adopted row.
    */
   public static void checkVisibleRowSize(
       Fragment fragment, List<Field> visibleFields, Row before, Row after) {
@@ -114,6 +126,7 @@ public final class DocumentValidator {
                 field -> field.type().equals(DataType.VARCHAR) && !visibleFields.contains(field))
             .count();
     if (hiddenTextCount == 0) {
+      checkRowSize(fragment, before, after);
       return;
     }
     long limit =
@@ -126,6 +139,7 @@ public final class DocumentValidator {
           "a row of %s has %d bytes of text in the fields that you can see, and their limit is %d"
               .formatted(fragment, byteCount, limit));
     }
+    checkGrowth(fragment, before, after, _ -> MAX_ADOPTED_ROW_TEXT_BYTES + MIN_VISIBLE_TEXT_BYTES);
   }
 
   private static long measureText(List<Field> fields, Row row, ToIntFunction<String> length) {

@@ -3,6 +3,7 @@ package io.docfed.planner.sql;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.Suggestions;
+import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Exists;
@@ -103,6 +104,40 @@ public final class DocumentAccess {
             field ->
                 partitioningFields.contains(field)
                     && isVisible(schema.getFragment(field.fragmentIndex())));
+  }
+
+  /**
+   * Throws if a hidden field decides which source holds a visible row. An outage, an overload or a
+   * refusal of that source would disclose the value.
+   *
+   * @param partitioningFields the fields that the sources' views test
+   */
+  public void checkPlacementVisible(Set<Field> partitioningFields, ErrorCode errorCode) {
+    for (Field field : hiddenFields) {
+      Fragment fragment = schema.getFragment(field.fragmentIndex());
+      if (partitioningFields.contains(field) && isVisible(fragment) && !isFixedByRowFilter(field)) {
+        throw new DocfedException(
+            errorCode,
+            "the policy cannot be enforced: it hides %s, which decides the source that holds a row, so an outage or a refusal would disclose it; %s"
+                .formatted(
+                    fragment.isHeader() ? field : fragment + "." + field,
+                    fragment.isHeader()
+                        ? "do not hide it, or add %s = VALUE to the row filter".formatted(field)
+                        : "do not hide it, or hide all of " + fragment));
+      }
+    }
+  }
+
+  /** Returns whether all visible documents have one value, which the user can read in the filter. */
+  private boolean isFixedByRowFilter(Field field) {
+    Expression input = new Expression.HeaderField(field);
+    return Expressions.getConjuncts(rowFilter).stream()
+        .anyMatch(
+            conjunct ->
+                conjunct instanceof Expression.Comparison comparison
+                    && comparison.operator() == ComparisonOperator.EQUAL
+                    && conjunct.children().contains(input)
+                    && conjunct.children().stream().anyMatch(Expression.Literal.class::isInstance));
   }
 
   public List<Field> getVisibleFields(Fragment fragment) {

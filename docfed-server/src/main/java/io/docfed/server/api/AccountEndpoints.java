@@ -5,7 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
-import io.docfed.model.schema.Schema;
+import io.docfed.model.catalog.Federation;
+import java.util.ArrayList;
 import io.docfed.server.auth.AccountDirectory;
 import io.docfed.server.auth.Accounts;
 import io.docfed.server.auth.StoredToken;
@@ -28,18 +29,18 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Users and their tokens. */
+/** Users, their tokens, and the policies of the roles that JWTs claim. */
 public final class AccountEndpoints {
   private static final Duration DEFAULT_TOKEN_LIFETIME = Duration.ofDays(90);
 
   private final AccountDirectory directory;
-  private final Supplier<Schema> schema;
+  private final PolicyJson policies;
 
-  public AccountEndpoints(AccountDirectory directory, Supplier<Schema> schema) {
+  public AccountEndpoints(AccountDirectory directory, Supplier<Federation> federation) {
     this.directory = directory;
-    this.schema = schema;
+    policies = new PolicyJson(federation);
   }
 
   public List<Route> listRoutes() {
@@ -52,6 +53,9 @@ public final class AccountEndpoints {
         createRoute(HttpMethod.GET, "/v1/users", this::listUsers),
         createRoute(HttpMethod.PUT, "/v1/users/{name}", this::putUser),
         createRoute(HttpMethod.DELETE, "/v1/users/{name}", this::deleteUser),
+        createRoute(HttpMethod.GET, "/v1/role-policies", this::listRolePolicies),
+        createRoute(HttpMethod.PUT, "/v1/role-policies/{role}", this::putRolePolicy),
+        createRoute(HttpMethod.DELETE, "/v1/role-policies/{role}", this::deleteRolePolicy),
         createRoute(HttpMethod.POST, "/v1/account-confirmations", this::confirmAccess),
         createRoute(HttpMethod.GET, "/v1/tokens", this::listTokens),
         createRoute(HttpMethod.POST, "/v1/tokens", this::issueToken),
@@ -77,7 +81,7 @@ public final class AccountEndpoints {
             .sorted(Comparator.comparing(User::name))
             .map(
                 user ->
-                    describeUser(user.toPrincipal())
+                    Json.createObject().put("name", user.name()).<ObjectNode>setAll(policies.describeStored(user.role(), user.toPrincipal().policy()))
                         .put("confirmed", !accounts.unconfirmedNames().contains(user.name())))
             .toList();
     exchange.writeJson(
@@ -86,39 +90,42 @@ public final class AccountEndpoints {
 
   private void putUser(Exchange exchange) {
     JsonFields fields =
-        new JsonFields(exchange.getBody(), List.of("role", "row_filter", "hidden_fields"));
-    String roleName = fields.getString("role");
-    Role role =
-        Arrays.stream(Role.values())
-            .filter(candidate -> candidate.name().equalsIgnoreCase(roleName))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    JsonFields.createInvalid("role", "must be analyst, officer or administrator"));
-    String rowFilter = fields.findString("row_filter");
-    Set<String> hiddenFields =
-        fields.getArray("hidden_fields").stream().map(JsonNode::asText).collect(Collectors.toSet());
+        new JsonFields(
+            exchange.getBody(),
+            Stream.concat(Stream.of("role"), PolicyJson.FIELD_NAMES.stream()).toList());
+    Role role = PolicyJson.parseRole(fields.getString("role"));
+    UnaryOperator<AccessPolicy> policyEditor = policies.parseEditor(fields, role);
     auditStart(exchange, Json.parse(exchange.getBody()));
-    // An omitted field keeps its stored value, so that changing a role cannot lift a restriction.
-    UnaryOperator<AccessPolicy> policyEditor =
-        stored -> {
-          AccessPolicy policy =
-              new AccessPolicy(
-                  fields.isOmitted("row_filter") ? stored.rowFilter() : rowFilter,
-                  fields.isOmitted("hidden_fields") ? stored.hiddenFields() : hiddenFields);
-          checkPolicy(policy, role);
-          return policy;
-        };
     User user = directory.putUser(exchange.getPathParameter(0), role, policyEditor);
     exchange.writeJson(describeUser(user.toPrincipal()));
   }
 
-  private void checkPolicy(AccessPolicy policy, Role role) {
-    if (role == Role.ADMINISTRATOR && !policy.isUnrestricted()) {
-      throw JsonFields.createInvalid(
-          "role", "cannot be administrator for a user with a policy, who could remove it");
+  private void listRolePolicies(Exchange exchange) {
+    auditStart(exchange);
+    Accounts accounts = directory.readLatest();
+    List<ObjectNode> descriptions = new ArrayList<>();
+    for (Role role : Role.values()) {
+      AccessPolicy policy = accounts.findRolePolicy(role);
+      if (policy != null) {
+        descriptions.add(policies.describeStored(role, policy));
+      }
     }
-    policy.compile(schema.get());
+    exchange.writeJson(Map.of("role_policies", descriptions));
+  }
+
+  private void putRolePolicy(Exchange exchange) {
+    Role role = PolicyJson.parseRole(exchange.getPathParameter(0));
+    UnaryOperator<AccessPolicy> policyEditor =
+        policies.parseEditor(new JsonFields(exchange.getBody(), PolicyJson.FIELD_NAMES), role);
+    auditStart(exchange, Json.parse(exchange.getBody()));
+    exchange.writeJson(PolicyJson.describe(role, directory.putRolePolicy(role, policyEditor)));
+  }
+
+  private void deleteRolePolicy(Exchange exchange) {
+    Role role = PolicyJson.parseRole(exchange.getPathParameter(0));
+    auditStart(exchange);
+    directory.deleteRolePolicy(role);
+    exchange.writeJson(Map.of("status", "deleted"));
   }
 
   private void confirmAccess(Exchange exchange) {
@@ -178,9 +185,7 @@ public final class AccountEndpoints {
   private static ObjectNode describeUser(Principal user) {
     return Json.createObject()
         .put("name", user.name())
-        .put("role", user.role().name().toLowerCase(Locale.ROOT))
-        .put("row_filter", user.policy().rowFilter())
-        .putPOJO("hidden_fields", new TreeSet<>(user.policy().hiddenFields()));
+        .setAll(PolicyJson.describe(user.role(), user.policy()));
   }
 
   private static ObjectNode describeToken(StoredToken token) {

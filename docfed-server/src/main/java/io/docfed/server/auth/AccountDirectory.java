@@ -153,7 +153,7 @@ public final class AccountDirectory {
                   existing == null ? AccessPolicy.UNRESTRICTED : existing.toPrincipal().policy());
           String incarnation =
               existing == null ? UUID.randomUUID().toString() : existing.incarnation();
-          User user = new User(name, incarnation, role, policy.rowFilter(), policy.hiddenFields());
+          User user = new User(name, incarnation, role, policy.rowFilter(), policy.hiddenFields(), policy.trustedRules());
           changes.put(Accounts.USER_PREFIX + name, Optional.of(Json.encode(user)));
           return user;
         });
@@ -168,6 +168,34 @@ public final class AccountDirectory {
           changes.put(Accounts.USER_PREFIX + name, Optional.empty());
           changes.put(Accounts.UNCONFIRMED_PREFIX + name, Optional.empty());
           changes.putAll(listTokenRemovals(accounts, token -> token.user().equals(name)));
+        });
+  }
+
+  /** Accepts JWTs that claim the role. For policyEditor, see {@link #putUser}. */
+  @CanIgnoreReturnValue
+  public AccessPolicy putRolePolicy(Role role, UnaryOperator<AccessPolicy> policyEditor) {
+    return callTransaction(
+        (accounts, changes) -> {
+          AccessPolicy policy =
+              policyEditor.apply(
+                  Objects.requireNonNullElse(
+                      accounts.findRolePolicy(role), AccessPolicy.UNRESTRICTED));
+          RolePolicy stored =
+              new RolePolicy(policy.rowFilter(), policy.hiddenFields(), policy.trustedRules());
+          changes.put(
+              Accounts.ROLE_POLICY_PREFIX + role.getName(), Optional.of(Json.encode(stored)));
+          return policy;
+        });
+  }
+
+  public void deleteRolePolicy(Role role) {
+    runTransaction(
+        (accounts, changes) -> {
+          if (accounts.findRolePolicy(role) == null) {
+            throw new DocfedException(
+                ErrorCode.NOT_FOUND, "the role " + role.getName() + " has no policy");
+          }
+          changes.put(Accounts.ROLE_POLICY_PREFIX + role.getName(), Optional.empty());
         });
   }
 

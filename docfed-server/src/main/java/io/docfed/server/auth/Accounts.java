@@ -1,5 +1,7 @@
 package io.docfed.server.auth;
 
+import io.docfed.mediator.access.AccessPolicy;
+import io.docfed.mediator.access.Role;
 import io.docfed.server.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable copy of the stored users and tokens.
  *
+ * @param policiesByRoleName the roles that a JWT without a stored user can claim
  * @param deletedNames every name that was ever deleted
  * @param unconfirmedNames users from a backup, who have no access until they are confirmed
  * @param roleClaimsUnconfirmed whether JWTs without a stored user are refused since a restore
@@ -19,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 public record Accounts(
     Map<String, User> usersByName,
     Map<String, StoredToken> tokensByHash,
+    Map<String, RolePolicy> policiesByRoleName,
     Set<String> deletedNames,
     Set<String> unconfirmedNames,
     boolean roleClaimsUnconfirmed) {
   static final String USER_PREFIX = "user/";
   static final String TOKEN_PREFIX = "token/";
+  static final String ROLE_POLICY_PREFIX = "role-policy/";
   static final String DELETED_PREFIX = "deleted-user/";
   static final String UNCONFIRMED_PREFIX = "unconfirmed-user/";
   static final String UNCONFIRMED_ROLE_CLAIMS_KEY = "unconfirmed-role-claims";
@@ -32,6 +37,7 @@ public record Accounts(
     return new Accounts(
         decodeEntries(entries, USER_PREFIX, User.class),
         decodeEntries(entries, TOKEN_PREFIX, StoredToken.class),
+        decodeEntries(entries, ROLE_POLICY_PREFIX, RolePolicy.class),
         listNames(entries, DELETED_PREFIX),
         listNames(entries, UNCONFIRMED_PREFIX),
         entries.containsKey(UNCONFIRMED_ROLE_CLAIMS_KEY));
@@ -82,6 +88,12 @@ public record Accounts(
   /** Returns whether a JWT for this name may take its role from the provider. */
   boolean acceptsRoleClaim(String name) {
     return !roleClaimsUnconfirmed && !usersByName.containsKey(name) && !deletedNames.contains(name);
+  }
+
+  /** Returns the policy of people who claim the role, or null if the claim grants nothing. */
+  public @Nullable AccessPolicy findRolePolicy(Role role) {
+    RolePolicy stored = policiesByRoleName.get(role.getName());
+    return stored == null ? null : stored.toPolicy();
   }
 
   /** Returns the owner of a token that is stored and not expired, or null. */

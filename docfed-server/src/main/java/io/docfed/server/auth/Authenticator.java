@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.access.Role;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.security.MessageDigest;
@@ -49,7 +50,7 @@ public final class Authenticator {
     return accounts == null ? null : findPrincipal(accounts, hash);
   }
 
-  /** Returns the user, or throws UNAUTHENTICATED or the failure to read the accounts. May block. */
+  /** Returns the user, or throws the refusal or the failure to read the accounts. May block. */
   public Principal authenticate(String token) {
     Principal principal = findCached(token);
     if (principal != null) {
@@ -62,12 +63,23 @@ public final class Authenticator {
         identitiesByHash.put(hash, identity);
       }
     }
-    principal = findPrincipal(directory.readLatest(), hash);
-    if (principal == null) {
-      throw new DocfedException(
-          ErrorCode.UNAUTHENTICATED, "the token is unknown, expired or revoked");
+    Accounts accounts = directory.readLatest();
+    principal = findPrincipal(accounts, hash);
+    if (principal != null) {
+      return principal;
     }
-    return principal;
+    JwtVerifier.Identity identity = findIdentity(hash);
+    if (identity != null
+        && !identity.roles().isEmpty()
+        && accounts.acceptsRoleClaim(identity.user())) {
+      String roleName = identity.roles().getFirst().getName();
+      throw new DocfedException(
+          ErrorCode.FORBIDDEN,
+          "the JWT names no stored user, and its role %s has no policy; an administrator can set one with docfed role set %s"
+              .formatted(roleName, roleName));
+    }
+    throw new DocfedException(
+        ErrorCode.UNAUTHENTICATED, "the token is unknown, expired or revoked");
   }
 
   /**
@@ -92,7 +104,8 @@ public final class Authenticator {
     return !(jwtVerifier != null
         && isJwt
         && jwtVerifier.hasRoleClaim()
-        && accounts.acceptsRoleClaim(principal.name()));
+        && accounts.acceptsRoleClaim(principal.name())
+        && principal.policy().equals(accounts.findRolePolicy(principal.role())));
   }
 
   private @Nullable Principal findPrincipal(Accounts accounts, String hash) {
@@ -100,10 +113,8 @@ public final class Authenticator {
     if (owner != null) {
       return owner.toPrincipal();
     }
-    JwtVerifier.Identity identity = identitiesByHash.getIfPresent(hash);
-    if (identity == null
-        || identity.expiresAtMillis() <= clock.millis()
-        || identity.user().equals(Principal.ADMINISTRATOR.name())) {
+    JwtVerifier.Identity identity = findIdentity(hash);
+    if (identity == null) {
       return null;
     }
     // A stored user's role and policy take precedence over whatever the provider claims.
@@ -111,8 +122,24 @@ public final class Authenticator {
     if (user != null) {
       return user.toPrincipal();
     }
-    return identity.role() == null || !accounts.acceptsRoleClaim(identity.user())
+    if (accounts.acceptsRoleClaim(identity.user())) {
+      for (Role role : identity.roles()) {
+        AccessPolicy policy = accounts.findRolePolicy(role);
+        if (policy != null) {
+          return new Principal(identity.user(), role, policy);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the claims of a verified JWT, unless it has expired or names the built-in user. */
+  private JwtVerifier.@Nullable Identity findIdentity(String hash) {
+    JwtVerifier.Identity identity = identitiesByHash.getIfPresent(hash);
+    return identity == null
+            || identity.expiresAtMillis() <= clock.millis()
+            || identity.user().equals(Principal.ADMINISTRATOR.name())
         ? null
-        : new Principal(identity.user(), identity.role(), AccessPolicy.UNRESTRICTED);
+        : identity;
   }
 }

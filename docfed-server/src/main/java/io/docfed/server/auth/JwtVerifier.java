@@ -36,8 +36,8 @@ public final class JwtVerifier {
 
   private static final int MAX_KEY_SET_BYTES = 1 << 20;
 
-  /** The claims of a verified JWT. {@code role} is the highest role that it claims. */
-  record Identity(String user, @Nullable Role role, long expiresAtMillis) {}
+  /** The claims of a verified JWT. Its {@code roles} are in descending order. */
+  record Identity(String user, List<Role> roles, long expiresAtMillis) {}
 
   private final OidcSettings settings;
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
@@ -77,7 +77,7 @@ public final class JwtVerifier {
       return user == null || claims.getExpirationTime() == null
           ? null
           : new Identity(
-              user, findRole(claims), claims.getExpirationTime().toInstant().toEpochMilli());
+              user, listRoles(claims), claims.getExpirationTime().toInstant().toEpochMilli());
     } catch (ParseException | BadJOSEException | RuntimeException e) {
       // The parser throws unchecked exceptions for some malformed JWTs, such as a null header.
       return null;
@@ -87,12 +87,12 @@ public final class JwtVerifier {
     }
   }
 
-  private @Nullable Role findRole(JWTClaimsSet claims) {
+  private List<Role> listRoles(JWTClaimsSet claims) {
     Object claim = settings.roleClaim() == null ? null : claims.getClaim(settings.roleClaim());
     List<?> names = claim instanceof List<?> list ? list : Collections.singletonList(claim);
     return Arrays.stream(Role.values())
-        .filter(role -> names.contains(role.name().toLowerCase(Locale.ROOT)))
-        .max(Comparator.naturalOrder())
-        .orElse(null);
+        .filter(role -> names.contains(role.getName()))
+        .sorted(Comparator.reverseOrder())
+        .toList();
   }
 }

@@ -97,7 +97,9 @@ async function startConsole() {
     const [schema, user] = await Promise.all([callApi("schema"), callApi("me")]);
     if (claimTab(user)) showPages(schema, user);
   } catch (error) {
-    if (!hasErrorCode(error, "UNAUTHENTICATED")) {
+    if (hasErrorCode(error, "FORBIDDEN")) {
+      showSignIn(describeError(error));
+    } else if (!hasErrorCode(error, "UNAUTHENTICATED")) {
       setChildren(main, createErrorBanner(error, startConsole));
     }
   }

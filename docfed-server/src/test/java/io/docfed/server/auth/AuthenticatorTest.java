@@ -209,12 +209,35 @@ class AuthenticatorTest {
   }
 
   @Test
-  void aJwtGetsTheStoredPolicyOrElseItsClaimedRole() throws IOException, JOSEException {
+  void aJwtGetsTheStoredUsersPolicyOrElseThatOfItsRole() throws IOException, JOSEException {
     putUser(ALICE);
     Authenticator authenticator = createAuthenticator(Duration.ZERO);
+    String jwt = sign(createClaims("bob").claim("roles", List.of("analyst", "officer")), key);
     assertThat(authenticator.authenticate(sign(createClaims("alice"), key))).isEqualTo(ALICE);
-    assertThat(authenticator.authenticate(sign(createClaims("bob"), key)))
+    assertThatThrownBy(() -> authenticator.authenticate(jwt))
+        .hasMessageContaining("its role officer has no policy");
+
+    directory.putRolePolicy(Role.ANALYST, _ -> ALICE.policy());
+    Principal analyst = authenticator.authenticate(jwt);
+    assertThat(analyst).isEqualTo(new Principal("bob", Role.ANALYST, ALICE.policy()));
+    assertThat(authenticator.isRevoked(jwt, analyst)).isFalse();
+
+    directory.putRolePolicy(Role.OFFICER, stored -> stored);
+    directory.deleteRolePolicy(Role.ANALYST);
+    skewNanos.addAndGet(2 * AccountDirectory.MAX_AGE.toNanos());
+    assertThat(authenticator.isRevoked(jwt, analyst)).isTrue();
+    assertThat(authenticator.authenticate(jwt))
         .isEqualTo(new Principal("bob", Role.OFFICER, AccessPolicy.UNRESTRICTED));
+  }
+
+  @Test
+  void readsAUserThatAnEarlierReleaseStored() {
+    String entry =
+        """
+        {"name": "alice", "incarnation": "1", "role": "ANALYST", "row_filter": "region = 'N'",
+         "hidden_fields": ["total"]}""";
+    entries.put("user/alice", entry.getBytes(UTF_8));
+    assertThat(directory.readLatest().usersByName().get("alice").toPrincipal()).isEqualTo(ALICE);
   }
 
   @Test
@@ -262,6 +285,7 @@ class AuthenticatorTest {
   @Test
   void aDeletedUserDoesNotFallBackToTheClaimedRole() throws IOException, JOSEException {
     String jwt = sign(createClaims("alice"), key);
+    directory.putRolePolicy(Role.OFFICER, stored -> stored);
     putUser(ALICE);
     directory.deleteUser("alice");
     Authenticator authenticator = createAuthenticator(Duration.ZERO);
@@ -277,6 +301,7 @@ class AuthenticatorTest {
     String token = issueToken("alice");
     String storedUserJwt = sign(createClaims("alice"), key);
     String roleClaimJwt = sign(createClaims("bob"), key);
+    directory.putRolePolicy(Role.OFFICER, stored -> stored);
     entries.put("other", new byte[0]);
     Map<String, byte[]> restored = Accounts.suspendAccess(entries);
     assertThat(restored).containsKey("other");
@@ -313,6 +338,7 @@ class AuthenticatorTest {
 
   @Test
   void refusesInvalidJwts() throws IOException, JOSEException {
+    directory.putRolePolicy(Role.OFFICER, stored -> stored);
     Authenticator authenticator = createAuthenticator(Duration.ZERO);
     assertRefused(
         authenticator, sign(createClaims("bob"), new ECKeyGenerator(Curve.P_256).generate()));
