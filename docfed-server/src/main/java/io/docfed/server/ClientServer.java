@@ -108,8 +108,7 @@ public final class ClientServer implements AutoCloseable {
             admission,
             metrics,
             auditLog,
-            options.slowQueryThreshold(),
-            user -> hidesPlacement(user, runtimes.findCurrent()));
+            options.slowQueryThreshold());
     revocations = new RevocationMonitor(tracker, authenticator);
     monitoring = new MonitoringEndpoints(commitLog, runtimes, tracker, metrics);
     runtimes.subscribe(
@@ -155,10 +154,6 @@ public final class ClientServer implements AutoCloseable {
     Thread.ofPlatform().daemon().name("warm-up").start(() -> monitoring.warmUpWhenReady(warmUp));
   }
 
-  private static boolean hidesPlacement(Principal user, @Nullable MediatorRuntime runtime) {
-    return runtime != null && user.hidesPlacement(runtime.getFederation());
-  }
-
   private WarmUp createWarmUp(MediatorRuntime runtime, AccountDirectory accounts, Clock clock) {
     return new WarmUp(
         runtime.getFederation(),
@@ -184,7 +179,7 @@ public final class ClientServer implements AutoCloseable {
             .toList(),
         authenticator,
         new RequestTracker(
-            admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1), _ -> false),
+            admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1)),
         null);
   }
 

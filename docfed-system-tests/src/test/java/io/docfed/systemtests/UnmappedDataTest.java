@@ -192,24 +192,6 @@ class UnmappedDataTest {
   }
 
   @Test
-  void previewNamesNoTableIfPlacementIsHidden() throws Exception {
-    client
-        .sendRequest(
-            client
-                .createRequest("/v1/users/sam")
-                .PUT(
-                    HttpRequest.BodyPublishers.ofString(
-                        parseYaml("{role: officer, hidden_fields: [region]}").toString()))
-                .build())
-        .requireSuccess();
-    String token =
-        client.sendPost("/v1/tokens", "{\"user\": \"sam\"}").requireSuccess().get("token").asText();
-    assertThat(
-            listAffectedData(new ApiClient(client.address(), token), 11, "{delete: {lines: [2]}}"))
-        .containsExactly("null null null delete null");
-  }
-
-  @Test
   void protectsUnmappedPropertiesOfMongoDb(@TempDir Path directory) throws Exception {
     assumeTrue(MongoDatabases.isInstalled(), "mongod is not installed");
     ObjectNode config = parseYaml(FEDERATION);

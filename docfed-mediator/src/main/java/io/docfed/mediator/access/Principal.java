@@ -19,14 +19,6 @@ public record Principal(String name, Role role, AccessPolicy policy) {
     return policy.rowFilter() != null;
   }
 
-  /** Returns whether the name of a document's source can disclose a hidden value. */
-  public boolean hidesPlacement(Federation federation) {
-    return !policy.hiddenFields().isEmpty()
-        && policy
-            .compile(federation.getSchema())
-            .hidesPlacement(federation.getPartitioningFields());
-  }
-
   /**
    * Returns whether the counters of sources and views depend on data that is hidden from the user.
    */
@@ -40,6 +32,6 @@ public record Principal(String name, Role role, AccessPolicy policy) {
         view.filter().filters().forEach(filter -> testedFields.add(filter.field()));
       }
     }
-    return policy.compile(federation.getSchema()).hidesPlacement(testedFields);
+    return policy.compile(federation.getSchema()).hidesAnyField(testedFields);
   }
 }

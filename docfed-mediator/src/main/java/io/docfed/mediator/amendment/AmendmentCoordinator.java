@@ -414,8 +414,7 @@ public final class AmendmentCoordinator implements AmendmentService {
         ? new PendingAmendment.Refused(
             amendment.guard.redactRefusal(
                 amendment.request.id(),
-                checkDefinition(error, smallBody, amendment.epoch),
-                context.federation()))
+                checkDefinition(error, smallBody, amendment.epoch)))
         : result;
   }
 

@@ -1,5 +1,6 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.model.change.WriteRule;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
@@ -34,6 +35,8 @@ sealed interface AmendmentWriter {
       boolean needsAllReplicas,
       Snapshot snapshot,
       Deadline deadline);
+
+  CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline);
 
   void leaseUploaded(Shard shard, DocumentId id, Deadline lease);
 
@@ -74,6 +77,11 @@ sealed interface AmendmentWriter {
         Deadline deadline) {
       return shards.listAffectedData(shard, change, needsAllReplicas, snapshot, deadline);
     }
+
+@Override
+ public CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline) {
+ return shards.listWriteRules(shard, snapshot, deadline);
+ }
 
     @Override
     public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {
@@ -130,6 +138,11 @@ sealed interface AmendmentWriter {
         Deadline deadline) {
       return CompletableFuture.completedFuture(List.of());
     }
+
+@Override
+ public CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline) {
+ return CompletableFuture.completedFuture(List.of());
+ }
 
     @Override
     public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {}

@@ -113,10 +113,10 @@ final class ChangeReport {
     try {
       unmappedData = draft.previewChanges(request, guard, sink);
     } catch (DocfedException e) {
-      throw guard.redactRefusal(request.id(), e, context.federation());
+      throw guard.redactRefusal(request.id(), e);
     }
     sink.finishArray();
-    UnmappedDataJson.writeField(json, unmappedData, guard.hidesPlacement(context.federation()));
+    UnmappedDataJson.writeField(json, unmappedData);
     json.writeEndObject();
     json.flush();
   }
@@ -514,7 +514,7 @@ final class ChangeReport {
     Field keyField = fragment.getKeyField();
     writeValue(json, "key", keyField.type(), guard.isVisible(keyField) ? entry.key : null);
     json.writeObjectField(
-        "sources", guard.hidesPlacement(context.federation()) ? List.of() : entry.sourceNames);
+        "sources", entry.sourceNames);
     List<Field> fields = listShownFields(entry);
     writeRow(json, "before", entry.before, fields);
     writeRow(json, "after", entry.after, fields);

@@ -225,7 +225,7 @@ final class DocumentDraft {
    */
   Map<Source, List<UnmappedData>> previewChanges(
       AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
-    PreviewDryRun dryRun = reader.createPreviewDryRun();
+    PreviewDryRun dryRun = reader.createPreviewDryRun(guard);
     UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck();
     computeChanges(
         request,
@@ -251,8 +251,9 @@ final class DocumentDraft {
       AmendmentRequest request,
       PolicyGuard guard,
       UnmappedDataCheck unmappedData,
-      ChangeRouter.Sink sink) {
+      ChangeRouter.Sink output) {
     checkPreconditions(request, guard);
+    ChangeRouter.Sink sink = reader.createWriteRuleCheck(guard).guardSink(output);
     StoredHeader previous = request.operation() instanceof AmendmentRequest.Create ? null : stored;
     Row before = previous == null ? null : previous.row();
     Row after =
@@ -370,13 +371,10 @@ final class DocumentDraft {
             .map(copy -> new RowChange(collection.index(), copy, null))
             .toList();
     if (edit.patch() != null || deletes.isEmpty()) {
-      String problem =
-          " hold an item of %s with %s; delete it first"
-              .formatted(collection, Refusals.describeKey(collection, key));
-      throw RedactableRefusal.createNamingSources(
+      throw new DocfedException(
           ErrorCode.SOURCE_ERROR,
-          "two of the sources " + holders + problem,
-          "two sources" + problem);
+          "two of the sources %s hold an item of %s with %s; delete it first"
+              .formatted(holders, collection, Refusals.describeKey(collection, key)));
     }
     return deletes;
   }

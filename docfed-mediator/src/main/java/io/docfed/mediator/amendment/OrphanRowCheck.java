@@ -186,10 +186,9 @@ final class OrphanRowCheck {
   }
 
   private DocfedException createRefusal(StoredRows rows, String reason) {
-    String problem =
-        " already has rows with %s %s, and %s"
-            .formatted(federation.getSchema().identityName(), id, reason);
-    return RedactableRefusal.createNamingSources(
-        ErrorCode.ALREADY_EXISTS, "source " + rows.source() + problem, "a source" + problem);
+    return new DocfedException(
+        ErrorCode.ALREADY_EXISTS,
+        "source %s already has rows with %s %s, and %s"
+            .formatted(rows.source(), federation.getSchema().identityName(), id, reason));
   }
 }

@@ -1,5 +1,7 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.model.catalog.SourceMode;
+import io.docfed.model.change.WriteRule;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.read.Projection;
 import io.docfed.model.DocfedException;
@@ -66,24 +68,23 @@ final class PolicyGuard {
     return access.isVisible(fragment);
   }
 
-  boolean hidesPlacement(Federation federation) {
-    return access.hidesPlacement(federation.getPartitioningFields());
+  boolean canDiscloseHiddenField(WriteRule rule) {
+    return !policy.trustedRules().contains(rule.name())
+        && !rule.inputFields().stream().allMatch(this::isVisible);
   }
 
   /** Returns the error as the user may see it. A source's reason that is omitted is logged. */
-  DocfedException redactRefusal(DocumentId id, DocfedException error, Federation federation) {
-    if (!(error instanceof RedactableRefusal refusal) || policy.isUnrestricted()) {
+  DocfedException redactRefusal(DocumentId id, DocfedException error) {
+    if (!(error instanceof RedactableRefusal) || policy.isUnrestricted()) {
       return error;
     }
-    if (refusal.disclosure == RedactableRefusal.Disclosure.STORED_VALUES) {
-      LOG.info(
-          "a source refused changes to document {}: {}",
-          id,
-          error.getMessage().replaceAll("\\p{Cntrl}", " "));
-    } else if (!hidesPlacement(federation)) {
-      return error;
-    }
-    return new DocfedException(error.getCode(), refusal.redactedMessage);
+    LOG.info(
+        "a source refused changes to document {}: {}",
+        id,
+        error.getMessage().replaceAll("\\p{Cntrl}", " "));
+    return new DocfedException(
+        error.getCode(),
+        "a source refuses the changes, and its reason may quote data that is hidden from you (the mediator's log shows it)");
   }
 
   /** Throws LIMIT_EXCEEDED for a row that grows too large, whatever the length of hidden texts. */
@@ -100,7 +101,7 @@ final class PolicyGuard {
   }
 
   /**
-   * Refuses the history of a visible document if a read-only source holds a field of the row
+   * Refuses the history of a visible document if an owner writes a field of the row
    * filter. Its earlier values are unknown, so an amendment may be from when it hid the document.
    */
   void checkHistoryAccess(Row header) {
@@ -108,7 +109,7 @@ final class PolicyGuard {
       if (!field.equals(Schema.VERSION_FIELD) && mayHaveChangedUnrecorded(field, header)) {
         throw new DocfedException(
             ErrorCode.FORBIDDEN,
-            "you cannot read this history: your row filter tests %s, whose earlier values in a read-only source are unknown"
+            "you cannot read this history: your row filter tests %s, whose earlier values are unknown, because its source's owner writes it"
                 .formatted(field));
       }
     }
@@ -116,13 +117,14 @@ final class PolicyGuard {
 
   private boolean mayHaveChangedUnrecorded(Field field, Row header) {
     ViewGroup group = federation.getGroup(field);
-    List<Source> readOnlySources = group.sources().stream().filter(Source::readOnly).toList();
+    List<Source> ownerWritten =
+        group.sources().stream().filter(source -> source.mode() != SourceMode.MANAGED).toList();
     if (!group.isRoot()) {
-      return !readOnlySources.isEmpty();
+      return !ownerWritten.isEmpty();
     }
-    // A managed root has a commit for each change, and the only read-only view may fix the value.
-    return readOnlySources.stream().anyMatch(source -> ChangeRouter.holdsDocument(source, header))
-        && !(readOnlySources.size() == 1 && selectsOneValue(readOnlySources.getFirst(), field));
+    // A managed root has a commit for each change, and the only other view may fix the value.
+    return ownerWritten.stream().anyMatch(source -> ChangeRouter.holdsDocument(source, header))
+        && !(ownerWritten.size() == 1 && selectsOneValue(ownerWritten.getFirst(), field));
   }
 
   private static boolean selectsOneValue(Source source, Field field) {

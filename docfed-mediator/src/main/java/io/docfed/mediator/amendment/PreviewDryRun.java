@@ -1,5 +1,10 @@
 package io.docfed.mediator.amendment;
 
+import java.util.Arrays;
+import io.docfed.model.value.RowCodec;
+import io.docfed.model.value.Row;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Field;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
@@ -17,13 +22,19 @@ final class PreviewDryRun implements ChangeRouter.Sink {
   /** Larger changes reach a source only through the commit log, which a preview must not write. */
   private static final int MAX_BYTES = 1 << 20;
 
+  /** Each is sent twice and may have 1 MiB. A limit on their length would disclose it. */
+  private static final int MAX_HIDDEN_TEXT_COUNT = 12;
+
   private final CoordinatorContext context;
   private final DocumentId id;
   private final Snapshot snapshot;
+  private final PolicyGuard guard;
   private final Map<Source, List<RowChange>> rowsBySource = new LinkedHashMap<>();
   private final ByteWriter encodedRows = new ByteWriter();
+  private long hiddenTextCount;
 
-  PreviewDryRun(CoordinatorContext context, DocumentId id, Snapshot snapshot) {
+  PreviewDryRun(CoordinatorContext context, DocumentId id, Snapshot snapshot, PolicyGuard guard) {
+    this.guard = guard;
     this.context = context;
     this.id = id;
     this.snapshot = snapshot;
@@ -31,15 +42,37 @@ final class PreviewDryRun implements ChangeRouter.Sink {
 
   @Override
   public void accept(Source source, RowChange change) {
-    if (encodedRows.size() <= MAX_BYTES) {
-      change.write(encodedRows);
+    if (!isTooLarge()) {
+      measureChange(source, change);
       rowsBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(change);
     }
   }
 
-  /** Returns the changes, or an empty map if they exceed MAX_BYTES. */
+  private void measureChange(Source source, RowChange change) {
+    Fragment fragment = context.federation().getSchema().getFragment(change.fragmentIndex());
+    List<Field> fields = source.getView(fragment).fields();
+    List<Field> visibleFields = fields.stream().filter(guard::isVisible).toList();
+    Row before = change.before();
+    Row after = change.after();
+    new RowChange(
+            fragment.index(),
+            before == null ? null : before.project(visibleFields),
+            after == null ? null : after.project(visibleFields))
+        .write(encodedRows);
+    // A new row has no hidden values, unless it moves, and then its old copy is counted.
+    if (before != null) {
+      hiddenTextCount +=
+          fields.stream().filter(field -> field.type().isText() && !guard.isVisible(field)).count();
+    }
+  }
+
+  private boolean isTooLarge() {
+    return encodedRows.size() > MAX_BYTES || hiddenTextCount > MAX_HIDDEN_TEXT_COUNT;
+  }
+
+  /** Returns the changes, or an empty map if they are too large. */
   Map<Source, List<RowChange>> getTriedChanges() {
-    return encodedRows.size() > MAX_BYTES ? Map.of() : rowsBySource;
+    return isTooLarge() ? Map.of() : rowsBySource;
   }
 
   /** Throws a source's refusal of {@link #getTriedChanges}. */

@@ -27,9 +27,7 @@ final class Refusals {
   }
 
   static DocfedException readOnly(Source source) {
-    String problem = " is read-only, and its data cannot be amended";
-    return RedactableRefusal.createNamingSources(
-        ErrorCode.INVALID_REQUEST, "source " + source + problem, "a source" + problem);
+    return createInvalid("source " + source + " is read-only, and its data cannot be amended");
   }
 
   static String describeDocument(Schema schema, DocumentId id) {

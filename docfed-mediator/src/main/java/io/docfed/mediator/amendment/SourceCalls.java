@@ -32,7 +32,7 @@ final class SourceCalls<T> {
   /** Like {@link #awaitAll}, for prepares and dry runs, whose errors may quote stored values. */
   @CanIgnoreReturnValue
   List<T> awaitWrites() {
-    return awaitResults(RedactableRefusal::wrapSourceError);
+    return awaitResults(RedactableRefusal::new);
   }
 
   @CanIgnoreReturnValue

@@ -212,8 +212,12 @@ final class SourceReader {
     return new UnmappedDataCheck(context, id, snapshot);
   }
 
-  PreviewDryRun createPreviewDryRun() {
-    return new PreviewDryRun(context, id, snapshot);
+  WriteRuleCheck createWriteRuleCheck(PolicyGuard guard) {
+    return new WriteRuleCheck(context, id, snapshot, guard);
+  }
+
+  PreviewDryRun createPreviewDryRun(PolicyGuard guard) {
+    return new PreviewDryRun(context, id, snapshot, guard);
   }
 
   private boolean setsPartitioningField(AmendmentRequest request) {

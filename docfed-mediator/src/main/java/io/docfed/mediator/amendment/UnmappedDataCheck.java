@@ -101,14 +101,10 @@ final class UnmappedDataCheck {
             .map(UnmappedData::describeLocation)
             .collect(Collectors.joining(", "));
     if (!locations.isEmpty()) {
-      String problem =
-          "the amendment moves rows of %s to another source, which would destroy data that no field maps"
-              .formatted(Refusals.describeDocument(context.federation().getSchema(), id));
-      throw RedactableRefusal.createNamingSources(
-          ErrorCode.INVALID_REQUEST,
-          "%s in source %s: %s; map that data, or remove it first"
-              .formatted(problem, source, locations),
-          problem);
+      throw Refusals.createInvalid(
+          "the amendment moves rows of %s to another source, which would destroy data that no field maps in source %s: %s; map that data, or remove it first"
+              .formatted(
+                  Refusals.describeDocument(context.federation().getSchema(), id), source, locations));
     }
   }
 

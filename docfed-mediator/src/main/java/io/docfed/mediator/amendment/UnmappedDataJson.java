@@ -13,40 +13,21 @@ import org.jspecify.annotations.Nullable;
 final class UnmappedDataJson {
   private UnmappedDataJson() {}
 
-  /**
-   * Writes an array with one entry for each location and action.
-   *
-   * @param hidesPlacement true to write at most one anonymous entry, which says that data is lost.
-   *     The name of a table can identify its source
-   */
-  static void writeField(
-      JsonGenerator json, Map<Source, List<UnmappedData>> dataBySource, boolean hidesPlacement)
+  /** Writes an array with one entry for each location and action. */
+  static void writeField(JsonGenerator json, Map<Source, List<UnmappedData>> dataBySource)
       throws IOException {
     json.writeArrayFieldStart("unmapped_data");
-    if (!hidesPlacement) {
-      for (Map.Entry<Source, List<UnmappedData>> entry : dataBySource.entrySet()) {
-        for (UnmappedData data : entry.getValue()) {
-          writeEntry(json, entry.getKey().name(), data);
-        }
+    for (Map.Entry<Source, List<UnmappedData>> entry : dataBySource.entrySet()) {
+      for (UnmappedData data : entry.getValue()) {
+        json.writeStartObject();
+        json.writeStringField("source", entry.getKey().name());
+        json.writeStringField("table", data.table());
+        json.writeStringField("column", data.column());
+        json.writeStringField("action", data.action().name().toLowerCase(Locale.ROOT));
+        json.writeNumberField("row_count", data.rowCount());
+        json.writeEndObject();
       }
-    } else if (dataBySource.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(UnmappedData::isLost)) {
-      writeEntry(json, null, null);
     }
     json.writeEndArray();
-  }
-
-  private static void writeEntry(
-      JsonGenerator json, @Nullable String sourceName, @Nullable UnmappedData data)
-      throws IOException {
-    UnmappedData.Action action = data == null ? UnmappedData.Action.DELETE : data.action();
-    json.writeStartObject();
-    json.writeStringField("source", sourceName);
-    json.writeStringField("table", data == null ? null : data.table());
-    json.writeStringField("column", data == null ? null : data.column());
-    json.writeStringField("action", action.name().toLowerCase(Locale.ROOT));
-    json.writeObjectField("row_count", data == null ? null : data.rowCount());
-    json.writeEndObject();
   }
 }

@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.docfed.model.change.WriteRule;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.ChangePart;
@@ -219,6 +220,11 @@ final class ReplayingSources implements SourceClient, ShardWriter {
       Deadline deadline) {
     return CompletableFuture.completedFuture(List.of());
   }
+
+@Override
+ public CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline) {
+ return CompletableFuture.completedFuture(List.of());
+ }
 
   private CompletableFuture<Void> answerWrite() {
     return refusal == null

@@ -1,5 +1,6 @@
 package io.docfed.mediator.load;
 
+import io.docfed.model.change.WriteRule;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
@@ -85,6 +86,11 @@ final class StagingShards implements ShardWriter, SourceClient {
       Deadline deadline) {
     throw new UnsupportedOperationException();
   }
+
+@Override
+ public CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline) {
+ throw new UnsupportedOperationException();
+ }
 
   @Override
   public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {

@@ -93,17 +93,11 @@ public final class DocumentAccess {
     return !hiddenFields.contains(field) && isVisible(schema.getFragment(field.fragmentIndex()));
   }
 
-  /**
-   * Returns whether the name of the source that holds a visible row could disclose a hidden value.
-   *
-   * @param partitioningFields the fields that the sources' views test
-   */
-  public boolean hidesPlacement(Set<Field> partitioningFields) {
+  /** Returns whether one of the fields is hidden in rows that are visible. */
+  public boolean hidesAnyField(Set<Field> fields) {
     return hiddenFields.stream()
         .anyMatch(
-            field ->
-                partitioningFields.contains(field)
-                    && isVisible(schema.getFragment(field.fragmentIndex())));
+            field -> fields.contains(field) && isVisible(schema.getFragment(field.fragmentIndex())));
   }
 
   /**

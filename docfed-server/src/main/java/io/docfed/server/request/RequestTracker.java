@@ -41,10 +41,6 @@ public final class RequestTracker {
   private final ServerMetrics metrics;
   private final @Nullable AuditLog auditLog;
   private final long slowQueryNanos;
-
-  /** Whether the name of a source can disclose a value that is hidden from the user. */
-  private final Predicate<Principal> hidesPlacement;
-
   private final Map<Long, ActiveRequest> requestsById = new ConcurrentHashMap<>();
   private final RateLimiter slowQueryLimiter = RateLimiter.create(10);
   private volatile boolean draining;
@@ -54,9 +50,7 @@ public final class RequestTracker {
       AdmissionController admission,
       ServerMetrics metrics,
       @Nullable AuditLog auditLog,
-      Duration slowQueryThreshold,
-      Predicate<Principal> hidesPlacement) {
-    this.hidesPlacement = hidesPlacement;
+      Duration slowQueryThreshold) {
     this.admission = admission;
     this.metrics = metrics;
     this.auditLog = auditLog;
@@ -119,17 +113,7 @@ public final class RequestTracker {
         return DocfedException.createSourceUnreachable(
             known.getUnreachableSources(), "the request needs a source that cannot serve it now");
       }
-      if (known.getCode() != ErrorCode.SOURCE_ERROR || !hidesPlacement.test(user)) {
-        return known;
-      }
-      LOG.info(
-          "source error in query_id={}: {}",
-          QueryId.format(queryId),
-          known.getMessage().replaceAll("\\p{Cntrl}", " "));
-      return new DocfedException(
-          ErrorCode.SOURCE_ERROR,
-          "a source failed or refused the request; the mediator's log has the details under query_id="
-              + QueryId.format(queryId));
+      return known;
     }
     LOG.error("internal error in query_id={}", QueryId.format(queryId), failure);
     return new DocfedException(

@@ -274,7 +274,7 @@ class AuthenticatorTest {
         new AdmissionController(
             ServerOptions.parse(ConfigNode.parse("test", "{}"), Path.of("")).limits());
     return new RequestTracker(
-        admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1), _ -> false);
+        admission, new ServerMetrics(admission, () -> 0), null, Duration.ofDays(1));
   }
 
   @Test

@@ -18,44 +18,24 @@ import java.util.function.BinaryOperator;
 
 /** Implements {@link ShardWriter#listAffectedData}. */
 final class AffectedDataCall {
-  private static final int MAX_INTERACTIVE_BYTES = 64 << 10;
-
   private AffectedDataCall() {}
 
   static CompletableFuture<List<UnmappedData>> send(
       ReplicaSet replicaSet, byte[] request, boolean needsAllReplicas, Deadline deadline) {
-    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
-    for (Replica replica : replicaSet.replicas) {
-      responses.add(new CompletableFuture<>());
-      replica.peer.send(
-          request.length > MAX_INTERACTIVE_BYTES ? TrafficClass.BULK : TrafficClass.INTERACTIVE,
-          SourceMethods.LIST_AFFECTED_DATA,
-          request,
-          deadline,
-          ResponseListener.createCompleting(responses.getLast()));
-    }
-    return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
-        .handle(
-            (_, _) -> {
-              List<CompletableFuture<byte[]>> failed =
-                  responses.stream().filter(CompletableFuture::isCompletedExceptionally).toList();
-              if (failed.size() >= (needsAllReplicas ? 1 : responses.size())) {
-                throw replicaSet.toShardFailure((DocfedException) failed.getFirst().exceptionNow());
-              }
-              responses.removeIf(CompletableFuture::isCompletedExceptionally);
-              return mergeResponses(responses);
-            });
+    return ReplicaBroadcast.send(
+            replicaSet, SourceMethods.LIST_AFFECTED_DATA, request, needsAllReplicas, deadline)
+        .thenApply(AffectedDataCall::mergeResponses);
   }
 
   /** Keeps the largest row count of each location and action. */
-  private static List<UnmappedData> mergeResponses(List<CompletableFuture<byte[]>> responses) {
+  private static List<UnmappedData> mergeResponses(List<byte[]> responses) {
     Map<UnmappedData, UnmappedData> merged =
         new TreeMap<>(
             Comparator.comparing(UnmappedData::describeLocation)
                 .thenComparing(UnmappedData::action));
-    for (CompletableFuture<byte[]> response : responses) {
+    for (byte[] response : responses) {
       for (UnmappedData data :
-          Codecs.readList(new ByteReader(response.resultNow()), UnmappedData::read)) {
+          Codecs.readList(new ByteReader(response), UnmappedData::read)) {
         merged.merge(
             data, data, BinaryOperator.maxBy(Comparator.comparingLong(UnmappedData::rowCount)));
       }

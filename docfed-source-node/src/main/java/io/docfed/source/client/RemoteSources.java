@@ -1,5 +1,8 @@
 package io.docfed.source.client;
 
+import io.docfed.model.schema.Schema;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.change.WriteRule;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
@@ -28,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The client of all source nodes in a cluster. */
 public final class RemoteSources implements SourceClient, ShardWriter, AutoCloseable {
+  private final Schema schema;
   private final List<ReplicaSet> replicaSets;
   private final Map<String, CostEstimator> costEstimators = new HashMap<>();
 
@@ -36,6 +40,7 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
       new HashedWheelTimer(new DefaultThreadFactory("hedge-timer", true), 4, TimeUnit.MILLISECONDS);
 
   public RemoteSources(Federation federation, Topology topology, Transport transport) {
+    schema = federation.getSchema();
     replicaSets =
         federation.getShards().stream()
             .map(
@@ -109,6 +114,18 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
     change.write(request);
     return AffectedDataCall.send(
         replicaSets.get(shard.index()), request.toByteArray(), needsAllReplicas, deadline);
+  }
+
+  @Override
+  public CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline) {
+    byte[] request = beginPrepareRequest(shard, snapshot).toByteArray();
+    return ReplicaBroadcast.send(
+            replicaSets.get(shard.index()), SourceMethods.LIST_WRITE_RULES, request, false, deadline)
+        .thenApply(responses -> responses.stream().flatMap(response -> decodeRules(response).stream()).toList());
+  }
+
+  private List<WriteRule> decodeRules(byte[] response) {
+    return Codecs.readList(new ByteReader(response), input -> WriteRule.read(schema, input));
   }
 
   private static CompletableFuture<Void> sendChanges(

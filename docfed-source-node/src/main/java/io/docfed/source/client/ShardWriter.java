@@ -1,5 +1,6 @@
 package io.docfed.source.client;
 
+import io.docfed.model.change.WriteRule;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
@@ -42,6 +43,9 @@ public interface ShardWriter {
       boolean needsAllReplicas,
       Snapshot snapshot,
       Deadline deadline);
+
+  /** Returns the rules of each replica that answers, which are those that can refuse a prepare. */
+  CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline);
 
   /**
    * Like {@link #prepare}, for the shard's parts of a large amendment, whose chunks it reads from

@@ -99,5 +99,11 @@ public final class SourceMethods {
    */
   public static final int LIST_AFFECTED_DATA = 160;
 
+  /**
+   * Request: the snapshot, and the shard's last commit in it. Response: the store's {@link
+   * io.docfed.model.change.WriteRule}s.
+   */
+  public static final int LIST_WRITE_RULES = 169;
+
   private SourceMethods() {}
 }

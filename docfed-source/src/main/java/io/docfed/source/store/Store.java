@@ -1,5 +1,6 @@
 package io.docfed.source.store;
 
+import io.docfed.model.change.WriteRule;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.FragmentView;
@@ -108,6 +109,11 @@ public interface Store extends AutoCloseable {
    * io.docfed.model.change.RowChange#deleteAll}.
    */
   default List<UnmappedData> listAffectedData(DocumentChange change, Deadline deadline) {
+    return List.of();
+  }
+
+  /** Returns the current rules by which {@link #checkChanges} can relate one field to another. */
+  default List<WriteRule> listWriteRules(Deadline deadline) {
     return List.of();
   }
 

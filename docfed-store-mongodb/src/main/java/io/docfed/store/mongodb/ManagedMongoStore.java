@@ -1,5 +1,6 @@
 package io.docfed.store.mongodb;
 
+import io.docfed.model.change.WriteRule;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
@@ -288,6 +289,15 @@ final class ManagedMongoStore extends MongoStore {
                         Stream.concat(
                             UnmappedProperties.listNames(database, fragment, deadline).stream(),
                             new UnselectedRows(database, fragment).listNames(deadline).stream()))
+                .toList());
+  }
+
+  @Override
+  public List<WriteRule> listWriteRules(Deadline deadline) {
+    return database.call(
+        () ->
+            fragments.stream()
+                .flatMap(fragment -> WriteRuleReader.readRules(database, fragment).stream())
                 .toList());
   }
 

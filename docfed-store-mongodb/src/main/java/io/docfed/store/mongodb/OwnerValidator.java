@@ -68,6 +68,10 @@ final class OwnerValidator {
     validator = isEnforced ? declared : new BsonDocument();
   }
 
+  BsonDocument getQuery() {
+    return validator;
+  }
+
   /**
    * Returns whether the validator names types or values for the property, and null is none of them.
    */

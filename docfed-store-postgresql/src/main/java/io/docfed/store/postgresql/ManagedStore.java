@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import io.docfed.model.change.WriteRule;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -479,6 +480,12 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
       values.addAll(constrained.listEntered(change));
     }
     return values;
+  }
+
+  @Override
+  public List<WriteRule> listWriteRules(Deadline deadline) {
+    return database.call(
+        deadline, connection -> WriteRuleReader.readRules(connection, tables.list()));
   }
 
   @Override

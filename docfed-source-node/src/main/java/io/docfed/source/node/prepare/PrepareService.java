@@ -1,5 +1,6 @@
 package io.docfed.source.node.prepare;
 
+import io.docfed.model.change.WriteRule;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -118,6 +119,11 @@ public final class PrepareService implements Runnable, AutoCloseable {
   }
 
   /** Runs on the event loop. */
+  public void submitWriteRuleQuery(ServerCall call) {
+    runWhenCurrent(call, () -> checkExecutor.execute(() -> call.runHandler(this::listWriteRules)));
+  }
+
+  /** Runs on the event loop. */
   public void recordLease(ServerCall call) {
     ShardData data = storage.peekData();
     if (data != null) {
@@ -151,6 +157,15 @@ public final class PrepareService implements Runnable, AutoCloseable {
           storage.call(data -> data.store.listAffectedData(change, call.getDeadline()));
       call.respond(
           Codecs.encode(output -> Codecs.writeList(output, affected, UnmappedData::write)));
+    } catch (RuntimeException e) {
+      throw state.classifyStoreFailure(e);
+    }
+  }
+
+  private void listWriteRules(ServerCall call) {
+    try {
+      List<WriteRule> rules = storage.call(data -> data.store.listWriteRules(call.getDeadline()));
+      call.respond(Codecs.encode(output -> Codecs.writeList(output, rules, WriteRule::write)));
     } catch (RuntimeException e) {
       throw state.classifyStoreFailure(e);
     }

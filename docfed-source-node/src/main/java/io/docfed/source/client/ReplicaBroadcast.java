@@ -1,0 +1,50 @@
+package io.docfed.source.client;
+
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.change.UnmappedData;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
+import io.docfed.rpc.ResponseListener;
+import io.docfed.rpc.TrafficClass;
+import io.docfed.source.wire.SourceMethods;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+
+/** Sends one request to every replica of a shard, whose databases can differ. */
+final class ReplicaBroadcast {
+  private static final int MAX_INTERACTIVE_BYTES = 64 << 10;
+
+  private ReplicaBroadcast() {}
+
+  /** @param needsAllReplicas false to omit the replicas that fail, unless all do */
+  static CompletableFuture<List<byte[]>> send(
+      ReplicaSet replicaSet, int method, byte[] request, boolean needsAllReplicas, Deadline deadline) {
+    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
+    for (Replica replica : replicaSet.replicas) {
+      responses.add(new CompletableFuture<>());
+      replica.peer.send(
+          request.length > MAX_INTERACTIVE_BYTES ? TrafficClass.BULK : TrafficClass.INTERACTIVE,
+          method,
+          request,
+          deadline,
+          ResponseListener.createCompleting(responses.getLast()));
+    }
+    return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, _) -> {
+              List<CompletableFuture<byte[]>> failed =
+                  responses.stream().filter(CompletableFuture::isCompletedExceptionally).toList();
+              if (failed.size() >= (needsAllReplicas ? 1 : responses.size())) {
+                throw replicaSet.toShardFailure((DocfedException) failed.getFirst().exceptionNow());
+              }
+              responses.removeIf(CompletableFuture::isCompletedExceptionally);
+              return responses.stream().map(CompletableFuture::resultNow).toList();
+            });
+  }
+}
