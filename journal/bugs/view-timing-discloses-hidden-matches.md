@@ -1,6 +1,6 @@
 # A search's time in a view discloses hidden matches
 
-`known/view-timing-discloses-hidden-matches`. Found by a model tester who reproduced the known issues. **Open remainder:** `known/view-timing-under-compound-row-filter`.
+`known/view-timing-discloses-hidden-matches`. Found by a model tester who reproduced the known issues.
 
 **How it showed.** Under the row filter `status <> 'SECRET'`, an empty search for a carrier with 5,000 hidden documents was slower than one for an unused carrier in about 900 of 1,000 pairs, by 3 to 5 ms.
 
@@ -24,4 +24,4 @@ With 5,000 hidden matches, the search was slower in 494 of 1,000 pairs. That is 
 
 **Cost.** Any search of a view with such a conjunct evaluates it on up to 2,048 values for each call, and builds a list for each segment. That was not timed alone.
 
-**Open.** Hidden matches are still read if a conjunct that the store cannot evaluate reads several fields, computes with a number or passes NULL, or if its field has more than 1,024 values in a segment, or long ones. The script `view-timing-under-compound-row-filter` shows the first case. The first attempt would cover these, at the cost of timeouts on large views. The cache of visible ids is untried.
+**The other filters.** That fix left conjuncts that read several fields, compute with a number or pass NULL, and fields with many or long values. [view-row-filters](../view-row-filters.md) closes them.

@@ -48,7 +48,7 @@ class HiddenFieldProbeTest {
         secret text NOT NULL, CHECK (length(secret) + "Credit" > 0));
       CREATE INDEX ON orders (amount, "Credit");
       CREATE TABLE lines (id bigint REFERENCES orders, n integer, price bigint NOT NULL, PRIMARY KEY (id, n));
-      INSERT INTO orders VALUES (1, 0, 50, '', ''), (2, 0, 60, '', repeat('x', 700000));
+      INSERT INTO orders VALUES (1, 0, 50, '', ''), (2, 0, 60, '', repeat('x', 1048576));
       INSERT INTO lines VALUES (1, 1, 50);
       CREATE FUNCTION get_credit(bigint) RETURNS bigint LANGUAGE sql STABLE
         AS 'SELECT "Credit" FROM public.orders WHERE id = $1';
@@ -80,7 +80,7 @@ class HiddenFieldProbeTest {
       textBlock =
           """
           orders.probe | ALTER TABLE orders ADD CONSTRAINT probe CHECK (amount <= "Credit") | ALTER TABLE orders DROP CONSTRAINT probe
-          orders.probe | ALTER TABLE orders ADD CONSTRAINT probe CHECK (length(orders::text) < 800000) | ALTER TABLE orders DROP CONSTRAINT probe
+          orders.probe | ALTER TABLE orders ADD CONSTRAINT probe CHECK (length(orders::text) < 2000000) | ALTER TABLE orders DROP CONSTRAINT probe
           orders.probe | CREATE UNIQUE INDEX probe ON orders (id, amount) WHERE "Credit" > 55 | DROP INDEX probe
           orders.probe | CREATE INDEX probe ON orders ((1 / ("Credit" - amount))) | DROP INDEX probe
           orders.probe | ALTER TABLE orders ADD probe bigint GENERATED ALWAYS AS (1 / ("Credit" - amount)) STORED | ALTER TABLE orders DROP probe

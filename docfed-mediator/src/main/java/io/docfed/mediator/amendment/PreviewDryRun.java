@@ -22,7 +22,7 @@ final class PreviewDryRun implements ChangeRouter.Sink {
   /** Larger changes reach a source only through the commit log, which a preview must not write. */
   private static final int MAX_BYTES = 1 << 20;
 
-  /** Each is sent twice and may have 1 MiB. A limit on their length would disclose it. */
+  /** Each may have 1 MiB, and move. A limit on their length would disclose it. */
   private static final int MAX_HIDDEN_TEXT_COUNT = 12;
 
   private final CoordinatorContext context;
