@@ -5,7 +5,6 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.Mediator;
-import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.query.QueryService;
 import io.docfed.model.Deadline;
@@ -103,12 +102,7 @@ public final class ClientServer implements AutoCloseable {
         new ClientListeners(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS));
     ServerMetrics metrics = new ServerMetrics(admission, listeners::getConnectionCount);
-    tracker =
-        new RequestTracker(
-            admission,
-            metrics,
-            auditLog,
-            options.slowQueryThreshold());
+    tracker = new RequestTracker(admission, metrics, auditLog, options.slowQueryThreshold());
     revocations = new RevocationMonitor(tracker, authenticator);
     monitoring = new MonitoringEndpoints(commitLog, runtimes, tracker, metrics);
     runtimes.subscribe(
@@ -125,7 +119,8 @@ public final class ClientServer implements AutoCloseable {
         Stream.of(
                 new QueryEndpoints(schema, queries).listRoutes(),
                 new AmendmentEndpoints(schema, new VersionedAmendments(runtimes)).listRoutes(),
-                new AccountEndpoints(accounts, () -> runtimes.getCurrent().getFederation()).listRoutes(),
+                new AccountEndpoints(accounts, () -> runtimes.getCurrent().getFederation())
+                    .listRoutes(),
                 new CatalogEndpoints(runtimes::getCurrent).listRoutes(),
                 new ImportEndpoint(() -> runtimes.getCurrent().mediator()).listRoutes(),
                 monitoring.listRoutes(),

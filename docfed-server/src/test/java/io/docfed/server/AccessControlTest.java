@@ -3,11 +3,16 @@ package io.docfed.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.docfed.mediator.access.AccessPolicy;
+import io.docfed.mediator.access.Role;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.CertificateAuthority;
+import io.docfed.server.auth.AccountDirectory;
+import io.docfed.server.auth.CommitLogAccountStore;
 import io.docfed.server.auth.Tokens;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -17,19 +22,14 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
-import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
-import io.docfed.mediator.access.AccessPolicy;
-import io.docfed.mediator.access.Role;
-import io.docfed.server.auth.AccountDirectory;
-import io.docfed.server.auth.CommitLogAccountStore;
-import java.time.Clock;
-import java.time.Duration;
-import java.util.Set;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -90,9 +90,7 @@ class AccessControlTest extends ClusterTestBase {
   void storedPolicyThatCannotBeEnforcedGrantsNothingUntilItIsCorrected() {
     AccountDirectory accounts =
         new AccountDirectory(
-            new CommitLogAccountStore(cluster.log),
-            Clock.systemUTC(),
-            System::nanoTime);
+            new CommitLogAccountStore(cluster.log), Clock.systemUTC(), System::nanoTime);
     accounts.putUser("earlier", Role.OFFICER, _ -> new AccessPolicy(null, Set.of("region")));
     String token = Tokens.generateToken();
     accounts.addToken("earlier", token, Duration.ofHours(1));
@@ -112,7 +110,9 @@ class AccessControlTest extends ClusterTestBase {
         .singleElement(STRING)
         .contains("it hides region");
 
-    admin.send("PUT", "/v1/users/earlier", "{\"role\": \"officer\", \"hidden_fields\": [\"total\"]}").getOk();
+    admin
+        .send("PUT", "/v1/users/earlier", "{\"role\": \"officer\", \"hidden_fields\": [\"total\"]}")
+        .getOk();
     client.query("SELECT customer FROM orders").getOk();
     assertThat(client.get("/v1/metrics").status()).isEqualTo(200);
   }

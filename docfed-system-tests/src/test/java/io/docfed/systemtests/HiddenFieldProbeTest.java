@@ -108,7 +108,8 @@ class HiddenFieldProbeTest {
     ObjectNode policy = parseYaml(POLICY);
     policy.putArray("trusted_rules").add("lines.checked");
     ApiClient trusted = federation.getClient(0).defineUser("bert", policy);
-    executeSql("CREATE TRIGGER checked BEFORE UPDATE ON lines FOR EACH ROW EXECUTE FUNCTION check_price()");
+    executeSql(
+        "CREATE TRIGGER checked BEFORE UPDATE ON lines FOR EACH ROW EXECUTE FUNCTION check_price()");
     try {
       sendPreview(trusted, 1, SET_PRICE.formatted(49)).requireSuccess();
       sendPreview(trusted, 1, SET_PRICE.formatted(51)).requireError(400, "INVALID_REQUEST");

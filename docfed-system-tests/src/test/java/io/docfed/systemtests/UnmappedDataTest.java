@@ -19,7 +19,6 @@ import io.docfed.systemtests.fixture.MongoDatabases;
 import io.docfed.systemtests.fixture.PortRange;
 import io.docfed.systemtests.fixture.PostgresServer;
 import java.io.IOException;
-import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param trustedRules the names of the databases' write rules that the user's amendments may run,
  *     although they can read a hidden field
  */
-public record AccessPolicy(@Nullable String rowFilter, Set<String> hiddenFields, Set<String> trustedRules) {
+public record AccessPolicy(
+    @Nullable String rowFilter, Set<String> hiddenFields, Set<String> trustedRules) {
   public static final AccessPolicy UNRESTRICTED = new AccessPolicy(null, Set.of());
 
   public AccessPolicy {

@@ -413,8 +413,7 @@ public final class AmendmentCoordinator implements AmendmentService {
     return result instanceof PendingAmendment.Refused(DocfedException error)
         ? new PendingAmendment.Refused(
             amendment.guard.redactRefusal(
-                amendment.request.id(),
-                checkDefinition(error, smallBody, amendment.epoch)))
+                amendment.request.id(), checkDefinition(error, smallBody, amendment.epoch)))
         : result;
   }
 

@@ -1,6 +1,5 @@
 package io.docfed.mediator.amendment;
 
-import io.docfed.model.change.WriteRule;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
@@ -12,6 +11,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.source.client.ShardWriter;
 import java.util.List;
@@ -36,7 +36,8 @@ sealed interface AmendmentWriter {
       Snapshot snapshot,
       Deadline deadline);
 
-  CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline);
+  CompletableFuture<List<WriteRule>> listWriteRules(
+      Shard shard, Snapshot snapshot, Deadline deadline);
 
   void leaseUploaded(Shard shard, DocumentId id, Deadline lease);
 
@@ -78,10 +79,11 @@ sealed interface AmendmentWriter {
       return shards.listAffectedData(shard, change, needsAllReplicas, snapshot, deadline);
     }
 
-@Override
- public CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline) {
- return shards.listWriteRules(shard, snapshot, deadline);
- }
+    @Override
+    public CompletableFuture<List<WriteRule>> listWriteRules(
+        Shard shard, Snapshot snapshot, Deadline deadline) {
+      return shards.listWriteRules(shard, snapshot, deadline);
+    }
 
     @Override
     public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {
@@ -139,10 +141,11 @@ sealed interface AmendmentWriter {
       return CompletableFuture.completedFuture(List.of());
     }
 
-@Override
- public CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline) {
- return CompletableFuture.completedFuture(List.of());
- }
+    @Override
+    public CompletableFuture<List<WriteRule>> listWriteRules(
+        Shard shard, Snapshot snapshot, Deadline deadline) {
+      return CompletableFuture.completedFuture(List.of());
+    }
 
     @Override
     public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {}

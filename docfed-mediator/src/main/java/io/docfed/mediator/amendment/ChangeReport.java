@@ -513,8 +513,7 @@ final class ChangeReport {
     json.writeStringField("collection", fragment.isHeader() ? null : fragment.name());
     Field keyField = fragment.getKeyField();
     writeValue(json, "key", keyField.type(), guard.isVisible(keyField) ? entry.key : null);
-    json.writeObjectField(
-        "sources", entry.sourceNames);
+    json.writeObjectField("sources", entry.sourceNames);
     List<Field> fields = listShownFields(entry);
     writeRow(json, "before", entry.before, fields);
     writeRow(json, "after", entry.after, fields);

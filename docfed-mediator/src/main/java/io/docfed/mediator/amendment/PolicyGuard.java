@@ -1,16 +1,15 @@
 package io.docfed.mediator.amendment;
 
-import io.docfed.model.catalog.SourceMode;
-import io.docfed.model.change.WriteRule;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.read.Projection;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.SourceMode;
 import io.docfed.model.catalog.ViewGroup;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.expression.Expression;
-import io.docfed.planner.logical.Expressions;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentValidator;
 import io.docfed.model.schema.Field;
@@ -19,6 +18,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.sql.DocumentAccess;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -101,8 +101,8 @@ final class PolicyGuard {
   }
 
   /**
-   * Refuses the history of a visible document if an owner writes a field of the row
-   * filter. Its earlier values are unknown, so an amendment may be from when it hid the document.
+   * Refuses the history of a visible document if an owner writes a field of the row filter. Its
+   * earlier values are unknown, so an amendment may be from when it hid the document.
    */
   void checkHistoryAccess(Row header) {
     for (Field field : filterFields) {
@@ -173,7 +173,9 @@ final class PolicyGuard {
     }
   }
 
-  /** Under {@code amount <= credit_limit}, {@link #checkResult} would compare with a hidden limit. */
+  /**
+   * Under {@code amount <= credit_limit}, {@link #checkResult} would compare with a hidden limit.
+   */
   private void checkFilterInputs(List<Field> writtenFields) {
     for (Expression conjunct : Expressions.getConjuncts(access.getRowFilter())) {
       List<Field> inputs = Projection.readBy(schema, List.of(conjunct)).headerFields();

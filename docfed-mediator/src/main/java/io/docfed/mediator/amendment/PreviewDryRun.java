@@ -1,10 +1,5 @@
 package io.docfed.mediator.amendment;
 
-import java.util.Arrays;
-import io.docfed.model.value.RowCodec;
-import io.docfed.model.value.Row;
-import io.docfed.model.schema.Fragment;
-import io.docfed.model.schema.Field;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
@@ -12,6 +7,9 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.value.Row;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -3,7 +3,6 @@ package io.docfed.mediator.amendment;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.model.Deadline;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
@@ -104,7 +103,9 @@ final class UnmappedDataCheck {
       throw Refusals.createInvalid(
           "the amendment moves rows of %s to another source, which would destroy data that no field maps in source %s: %s; map that data, or remove it first"
               .formatted(
-                  Refusals.describeDocument(context.federation().getSchema(), id), source, locations));
+                  Refusals.describeDocument(context.federation().getSchema(), id),
+                  source,
+                  locations));
     }
   }
 

@@ -18,8 +18,8 @@ import java.util.Objects;
 
 /**
  * Refuses, for one amendment, a change that would run a database's rule which can read a hidden
- * field. Under {@code CHECK (amount <= credit_limit)}, the outcomes of twenty amounts would give the
- * limit. The rules are read for each amendment, because their owner can add one at any time.
+ * field. Under {@code CHECK (amount <= credit_limit)}, the outcomes of twenty amounts would give
+ * the limit. The rules are read for each amendment, because their owner can add one at any time.
  */
 final class WriteRuleCheck {
   private final CoordinatorContext context;
@@ -62,7 +62,9 @@ final class WriteRuleCheck {
     Row before = change.before();
     Row after = change.after();
     return field.fragmentIndex() == change.fragmentIndex()
-        && (before == null || after == null || !Objects.equals(before.get(field), after.get(field)));
+        && (before == null
+            || after == null
+            || !Objects.equals(before.get(field), after.get(field)));
   }
 
   private List<WriteRule> readRules(Source source) {

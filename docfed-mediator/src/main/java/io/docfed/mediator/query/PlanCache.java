@@ -13,7 +13,6 @@ import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
-import java.util.Set;
 import io.docfed.planner.sql.AnalyzedStatement;
 import io.docfed.planner.sql.DocumentAccess;
 import io.docfed.planner.sql.StatementTemplate;
@@ -22,6 +21,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 

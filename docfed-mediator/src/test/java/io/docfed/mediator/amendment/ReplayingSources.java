@@ -2,7 +2,6 @@ package io.docfed.mediator.amendment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.docfed.model.change.WriteRule;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.ChangePart;
@@ -18,6 +17,7 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Fragment;
@@ -221,10 +221,11 @@ final class ReplayingSources implements SourceClient, ShardWriter {
     return CompletableFuture.completedFuture(List.of());
   }
 
-@Override
- public CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline) {
- return CompletableFuture.completedFuture(List.of());
- }
+  @Override
+  public CompletableFuture<List<WriteRule>> listWriteRules(
+      Shard shard, Snapshot snapshot, Deadline deadline) {
+    return CompletableFuture.completedFuture(List.of());
+  }
 
   private CompletableFuture<Void> answerWrite() {
     return refusal == null

@@ -1,6 +1,5 @@
 package io.docfed.mediator.load;
 
-import io.docfed.model.change.WriteRule;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
@@ -12,6 +11,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FindResult;
@@ -87,10 +87,11 @@ final class StagingShards implements ShardWriter, SourceClient {
     throw new UnsupportedOperationException();
   }
 
-@Override
- public CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline) {
- throw new UnsupportedOperationException();
- }
+  @Override
+  public CompletableFuture<List<WriteRule>> listWriteRules(
+      Shard shard, Snapshot snapshot, Deadline deadline) {
+    throw new UnsupportedOperationException();
+  }
 
   @Override
   public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {

@@ -97,7 +97,8 @@ public final class DocumentAccess {
   public boolean hidesAnyField(Set<Field> fields) {
     return hiddenFields.stream()
         .anyMatch(
-            field -> fields.contains(field) && isVisible(schema.getFragment(field.fragmentIndex())));
+            field ->
+                fields.contains(field) && isVisible(schema.getFragment(field.fragmentIndex())));
   }
 
   /**
@@ -122,7 +123,9 @@ public final class DocumentAccess {
     }
   }
 
-  /** Returns whether all visible documents have one value, which the user can read in the filter. */
+  /**
+   * Returns whether all visible documents have one value, which the user can read in the filter.
+   */
   private boolean isFixedByRowFilter(Field field) {
     Expression input = new Expression.HeaderField(field);
     return Expressions.getConjuncts(rowFilter).stream()

@@ -6,7 +6,6 @@ import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
 import io.docfed.model.catalog.Federation;
-import java.util.ArrayList;
 import io.docfed.server.auth.AccountDirectory;
 import io.docfed.server.auth.Accounts;
 import io.docfed.server.auth.StoredToken;
@@ -20,13 +19,10 @@ import io.docfed.server.request.Operation;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -81,7 +77,10 @@ public final class AccountEndpoints {
             .sorted(Comparator.comparing(User::name))
             .map(
                 user ->
-                    Json.createObject().put("name", user.name()).<ObjectNode>setAll(policies.describeStored(user.role(), user.toPrincipal().policy()))
+                    Json.createObject()
+                        .put("name", user.name())
+                        .<ObjectNode>setAll(
+                            policies.describeStored(user.role(), user.toPrincipal().policy()))
                         .put("confirmed", !accounts.unconfirmedNames().contains(user.name())))
             .toList();
     exchange.writeJson(

@@ -153,7 +153,14 @@ public final class AccountDirectory {
                   existing == null ? AccessPolicy.UNRESTRICTED : existing.toPrincipal().policy());
           String incarnation =
               existing == null ? UUID.randomUUID().toString() : existing.incarnation();
-          User user = new User(name, incarnation, role, policy.rowFilter(), policy.hiddenFields(), policy.trustedRules());
+          User user =
+              new User(
+                  name,
+                  incarnation,
+                  role,
+                  policy.rowFilter(),
+                  policy.hiddenFields(),
+                  policy.trustedRules());
           changes.put(Accounts.USER_PREFIX + name, Optional.of(Json.encode(user)));
           return user;
         });

@@ -22,6 +22,10 @@ public record User(
     Set<String> hiddenFields,
     @Nullable Set<String> trustedRules) {
   public Principal toPrincipal() {
-    return new Principal(name, role, new AccessPolicy(rowFilter, hiddenFields, Objects.requireNonNullElse(trustedRules, Set.of())));
+    return new Principal(
+        name,
+        role,
+        new AccessPolicy(
+            rowFilter, hiddenFields, Objects.requireNonNullElse(trustedRules, Set.of())));
   }
 }

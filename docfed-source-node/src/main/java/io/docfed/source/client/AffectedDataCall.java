@@ -1,14 +1,10 @@
 package io.docfed.source.client;
 
 import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
-import io.docfed.rpc.ResponseListener;
-import io.docfed.rpc.TrafficClass;
 import io.docfed.source.wire.SourceMethods;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +30,7 @@ final class AffectedDataCall {
             Comparator.comparing(UnmappedData::describeLocation)
                 .thenComparing(UnmappedData::action));
     for (byte[] response : responses) {
-      for (UnmappedData data :
-          Codecs.readList(new ByteReader(response), UnmappedData::read)) {
+      for (UnmappedData data : Codecs.readList(new ByteReader(response), UnmappedData::read)) {
         merged.merge(
             data, data, BinaryOperator.maxBy(Comparator.comparingLong(UnmappedData::rowCount)));
       }

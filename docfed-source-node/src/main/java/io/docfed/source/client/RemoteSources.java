@@ -1,8 +1,5 @@
 package io.docfed.source.client;
 
-import io.docfed.model.schema.Schema;
-import io.docfed.model.io.ByteReader;
-import io.docfed.model.change.WriteRule;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
@@ -11,9 +8,12 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.Topology;
@@ -117,11 +117,18 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   }
 
   @Override
-  public CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline) {
+  public CompletableFuture<List<WriteRule>> listWriteRules(
+      Shard shard, Snapshot snapshot, Deadline deadline) {
     byte[] request = beginPrepareRequest(shard, snapshot).toByteArray();
     return ReplicaBroadcast.send(
-            replicaSets.get(shard.index()), SourceMethods.LIST_WRITE_RULES, request, false, deadline)
-        .thenApply(responses -> responses.stream().flatMap(response -> decodeRules(response).stream()).toList());
+            replicaSets.get(shard.index()),
+            SourceMethods.LIST_WRITE_RULES,
+            request,
+            false,
+            deadline)
+        .thenApply(
+            responses ->
+                responses.stream().flatMap(response -> decodeRules(response).stream()).toList());
   }
 
   private List<WriteRule> decodeRules(byte[] response) {

@@ -2,19 +2,11 @@ package io.docfed.source.client;
 
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
-import io.docfed.model.change.UnmappedData;
-import io.docfed.model.io.ByteReader;
-import io.docfed.model.io.Codecs;
 import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.TrafficClass;
-import io.docfed.source.wire.SourceMethods;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 
 /** Sends one request to every replica of a shard, whose databases can differ. */
 final class ReplicaBroadcast {
@@ -22,9 +14,15 @@ final class ReplicaBroadcast {
 
   private ReplicaBroadcast() {}
 
-  /** @param needsAllReplicas false to omit the replicas that fail, unless all do */
+  /**
+   * @param needsAllReplicas false to omit the replicas that fail, unless all do
+   */
   static CompletableFuture<List<byte[]>> send(
-      ReplicaSet replicaSet, int method, byte[] request, boolean needsAllReplicas, Deadline deadline) {
+      ReplicaSet replicaSet,
+      int method,
+      byte[] request,
+      boolean needsAllReplicas,
+      Deadline deadline) {
     List<CompletableFuture<byte[]>> responses = new ArrayList<>();
     for (Replica replica : replicaSet.replicas) {
       responses.add(new CompletableFuture<>());

@@ -1,12 +1,12 @@
 package io.docfed.source.client;
 
-import io.docfed.model.change.WriteRule;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +45,8 @@ public interface ShardWriter {
       Deadline deadline);
 
   /** Returns the rules of each replica that answers, which are those that can refuse a prepare. */
-  CompletableFuture<List<WriteRule>> listWriteRules(Shard shard, Snapshot snapshot, Deadline deadline);
+  CompletableFuture<List<WriteRule>> listWriteRules(
+      Shard shard, Snapshot snapshot, Deadline deadline);
 
   /**
    * Like {@link #prepare}, for the shard's parts of a large amendment, whose chunks it reads from

@@ -18,13 +18,13 @@ import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
+import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import io.docfed.source.store.HeaderPrefilter;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

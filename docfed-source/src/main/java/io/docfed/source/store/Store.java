@@ -1,11 +1,11 @@
 package io.docfed.source.store;
 
-import io.docfed.model.change.WriteRule;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;

@@ -1,6 +1,5 @@
 package io.docfed.store.mongodb;
 
-import io.docfed.model.change.WriteRule;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
@@ -20,6 +19,7 @@ import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteWriter;

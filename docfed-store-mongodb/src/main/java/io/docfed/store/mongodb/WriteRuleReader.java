@@ -5,9 +5,9 @@ import io.docfed.model.schema.Field;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.bson.BsonArray;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
@@ -15,7 +15,14 @@ import org.bson.BsonValue;
 final class WriteRuleReader {
   /** The keywords of an object's schema that relate no property to another. */
   private static final Set<String> INDEPENDENT_KEYWORDS =
-      Set.of("bsonType", "type", "title", "description", "required", "properties", "additionalProperties");
+      Set.of(
+          "bsonType",
+          "type",
+          "title",
+          "description",
+          "required",
+          "properties",
+          "additionalProperties");
 
   private static final Set<String> PROPERTY_KEYWORDS =
       Set.of("properties", "patternProperties", "dependencies", "required");
@@ -29,7 +36,10 @@ final class WriteRuleReader {
       rules.add(WriteRule.createConstraint(prefix + "validator", listFields(fragment, _ -> true)));
     }
     for (BsonDocument index :
-        database.getCollection(fragment.collectionName()).listIndexes(BsonDocument.class).into(new ArrayList<>())) {
+        database
+            .getCollection(fragment.collectionName())
+            .listIndexes(BsonDocument.class)
+            .into(new ArrayList<>())) {
       if (index.containsKey("unique")) {
         Predicate<String> isRead =
             path ->
@@ -59,7 +69,8 @@ final class WriteRuleReader {
                 switch (entry.getKey()) {
                   case "$and" ->
                       entry.getValue().asArray().stream()
-                          .allMatch(conjunct -> testsPropertiesIndependently(conjunct.asDocument()));
+                          .allMatch(
+                              conjunct -> testsPropertiesIndependently(conjunct.asDocument()));
                   case "$jsonSchema" -> isIndependentObjectSchema(entry.getValue());
                   default -> !entry.getKey().startsWith("$");
                 });
@@ -79,7 +90,8 @@ final class WriteRuleReader {
       case BsonDocument keywords ->
           !Collections.disjoint(keywords.keySet(), PROPERTY_KEYWORDS)
               || keywords.values().stream().anyMatch(WriteRuleReader::namesProperties);
-      case BsonArray alternatives -> alternatives.stream().anyMatch(WriteRuleReader::namesProperties);
+      case BsonArray alternatives ->
+          alternatives.stream().anyMatch(WriteRuleReader::namesProperties);
       default -> false;
     };
   }

@@ -1,6 +1,5 @@
 package io.docfed.store.postgresql;
 
-import io.docfed.model.change.WriteRule;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -8,6 +7,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;

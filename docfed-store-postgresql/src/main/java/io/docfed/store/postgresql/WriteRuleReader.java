@@ -79,7 +79,8 @@ final class WriteRuleReader {
     }
     fieldsByConstraint
         .asMap()
-        .forEach((name, fields) -> rules.add(WriteRule.createConstraint(name, List.copyOf(fields))));
+        .forEach(
+            (name, fields) -> rules.add(WriteRule.createConstraint(name, List.copyOf(fields))));
     return rules;
   }
 
@@ -91,7 +92,8 @@ final class WriteRuleReader {
                 index ->
                     Sql.of(
                         "SELECT id::oid, {} FROM {}",
-                        index, tables.get(index).getCatalog().selectDescendants()))
+                        index,
+                        tables.get(index).getCatalog().selectDescendants()))
             .toList());
   }
 

@@ -12,10 +12,8 @@ import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.LinearComparison;
-import io.docfed.planner.rewrite.RowFilterRewriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

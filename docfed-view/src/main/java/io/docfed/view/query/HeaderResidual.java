@@ -13,8 +13,6 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.model.value.DocumentData;
-import io.docfed.model.value.Row;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.view.PinnedSlice;
@@ -125,7 +123,8 @@ final class HeaderResidual {
         if (index < 0 || result.getRowCount(index, 0) == 0) {
           return null;
         }
-        evaluation.setDocument(new HeaderValues(id, result.readRows(index, 0, projection).getFirst()::get));
+        evaluation.setDocument(
+            new HeaderValues(id, result.readRows(index, 0, projection).getFirst()::get));
         if (Interpreter.isTrue(predicate, evaluation)) {
           matches.add(batch.get(i));
         }

@@ -18,6 +18,7 @@ record HeaderValues(DocumentId id, Function<Field, @Nullable Object> values)
 
   @Override
   public Iterable<Row> getItems(Fragment collection) {
-    throw new IllegalStateException("an expression on the header reads the collection " + collection);
+    throw new IllegalStateException(
+        "an expression on the header reads the collection " + collection);
   }
 }

@@ -6,7 +6,6 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.change.Snapshot;
-import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;

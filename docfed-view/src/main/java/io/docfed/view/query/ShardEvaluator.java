@@ -2,7 +2,6 @@ package io.docfed.view.query;
 
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.catalog.Federation;
-import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.Subquery;

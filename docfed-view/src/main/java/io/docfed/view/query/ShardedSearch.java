@@ -3,7 +3,6 @@ package io.docfed.view.query;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.catalog.MaterializedView;
-import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Order;

@@ -7,6 +7,7 @@ import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.mediator.search.DocumentSearch;
 import io.docfed.mediator.search.FederatedSearch;
 import io.docfed.mediator.search.RangeNarrower;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.MaterializedView;
@@ -18,13 +19,10 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.FieldFilter;
-import io.docfed.model.subquery.SourceCosts;
-import io.docfed.model.Deadline;
 import io.docfed.model.subquery.Selection;
+import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.FederationStatistics;
-import io.docfed.planner.rewrite.Condition;
-import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.view.PinnedSlice;
@@ -88,7 +86,9 @@ final class SliceFederation {
     return IdRange.empty(federation.getSchema().identityType());
   }
 
-  /** @param leadingFilter see {@link ViewRowFilter#findLeadingExpression} */
+  /**
+   * @param leadingFilter see {@link ViewRowFilter#findLeadingExpression}
+   */
   DocumentSearch openSearch(
       PinnedSlice slice,
       ViewRowFilter rowFilter,

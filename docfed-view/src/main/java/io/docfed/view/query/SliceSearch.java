@@ -39,7 +39,10 @@ final class SliceSearch {
   private final @Nullable HeaderPrefilter prefilter;
 
   SliceSearch(
-      SliceFederation federation, Condition condition, ViewRowFilter rowFilter, QueryContext context) {
+      SliceFederation federation,
+      Condition condition,
+      ViewRowFilter rowFilter,
+      QueryContext context) {
     // A user's expressions must not see the values of hidden documents.
     this(
         federation,
@@ -48,7 +51,8 @@ final class SliceSearch {
         context,
         rowFilter.hidesDocuments()
             ? rowFilter.createPrefilter(federation.getHeader(), context.getDeadline())
-            : TextResidual.createPrefilter(condition, federation.getHeader(), context.getDeadline()));
+            : TextResidual.createPrefilter(
+                condition, federation.getHeader(), context.getDeadline()));
   }
 
   private SliceSearch(
@@ -137,7 +141,12 @@ final class SliceSearch {
   }
 
   private List<Scan.Position> findUnion(
-      List<Selection> union, @Nullable HeaderPrefilter unionPrefilter, PinnedSlice slice, IdRange range, Order order, int limit) {
+      List<Selection> union,
+      @Nullable HeaderPrefilter unionPrefilter,
+      PinnedSlice slice,
+      IdRange range,
+      Order order,
+      int limit) {
     Field field = order.field();
     List<Output> outputs = field == null ? List.of() : List.of(new Output.HeaderValue(field));
     List<Scan.Position> matches = List.of();

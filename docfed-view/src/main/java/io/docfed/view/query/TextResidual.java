@@ -41,7 +41,8 @@ final class TextResidual {
   private @Nullable EvaluationContext evaluation;
   private @Nullable WorkMeter evaluationMeter;
 
-  private TextResidual(Expression predicate, int maxValueCount, boolean isExact, Deadline deadline) {
+  private TextResidual(
+      Expression predicate, int maxValueCount, boolean isExact, Deadline deadline) {
     this.predicate = predicate;
     this.maxValueCount = maxValueCount;
     this.isExact = isExact;
@@ -51,7 +52,8 @@ final class TextResidual {
   /** Returns null if the condition, which has no parameters, has no such conjunct. */
   static @Nullable HeaderPrefilter createPrefilter(
       Condition condition, Fragment header, Deadline deadline) {
-    Map<Field, Predicate<@Nullable Object>> predicates = createPredicates(condition, false, deadline);
+    Map<Field, Predicate<@Nullable Object>> predicates =
+        createPredicates(condition, false, deadline);
     return predicates.isEmpty() ? null : new HeaderPrefilter(header, predicates, null);
   }
 
@@ -96,7 +98,8 @@ final class TextResidual {
                   Map.of(input, new Expression.Parameter(0, input.type())));
           int maxValueCount = MAX_EVALUATION_COUNT / conjunctsByInput.size();
           predicatesByField.put(
-              input.field(), new TextResidual(predicate, maxValueCount, isExact, deadline)::mayHold);
+              input.field(),
+              new TextResidual(predicate, maxValueCount, isExact, deadline)::mayHold);
         });
     return predicatesByField;
   }

@@ -8,7 +8,6 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.change.Snapshot;
-import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;

@@ -1,7 +1,6 @@
 package io.docfed.view.query;
 
 import io.docfed.mediator.read.Scan;
-import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.Order;

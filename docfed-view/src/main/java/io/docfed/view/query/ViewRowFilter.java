@@ -11,8 +11,8 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Selection;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.RowFilterRewriter;
-import java.util.ArrayList;
 import io.docfed.source.store.HeaderPrefilter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -58,7 +58,9 @@ record ViewRowFilter(Expression expression, Condition condition) {
     List<Condition> conjuncts = new ArrayList<>(condition.getConjuncts());
     selection.atoms().forEach(atom -> conjuncts.add(new Condition.Match(atom)));
     Selection merged = Selections.createSelection(conjuncts);
-    return merged == null ? selection : new Selection(selection.range(), selection.ids(), merged.atoms());
+    return merged == null
+        ? selection
+        : new Selection(selection.range(), selection.ids(), merged.atoms());
   }
 
   /** Returns null if every selection of a search holds the whole filter. */

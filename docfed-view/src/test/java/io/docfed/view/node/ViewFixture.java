@@ -216,7 +216,8 @@ abstract class ViewFixture {
         HeaderPrefilter exact = new HeaderPrefilter(header, Map.of(), barrier);
         IdList visibleIds =
             slice.executeWithPrefilter(find, exact, Deadline.createUnlimited()).ids();
-        assertThat(visibleIds.intersect(IdList.copyOf(documents.stream().map(Document::id).toList())))
+        assertThat(
+                visibleIds.intersect(IdList.copyOf(documents.stream().map(Document::id).toList())))
             .isEqualTo(expectedIds);
       }
     }

@@ -1,6 +1,5 @@
 package io.docfed.source.node.prepare;
 
-import io.docfed.model.change.WriteRule;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -15,6 +14,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;

@@ -101,9 +101,11 @@ final class PreparedSelection {
           source, range, ids, context, barrier.testFactory().get(), selection.atoms());
     }
     return switch (source) {
-      case SegmentView segment -> new SegmentSearch(segment, range, ids, context, addPrefilter(segment));
+      case SegmentView segment ->
+          new SegmentSearch(segment, range, ids, context, addPrefilter(segment));
       case Delta delta ->
-          new DeltaSearch(delta, range, ids, context, atoms, delta.createCondition(selection.atoms()));
+          new DeltaSearch(
+              delta, range, ids, context, atoms, delta.createCondition(selection.atoms()));
     };
   }
 
@@ -113,7 +115,8 @@ final class PreparedSelection {
         source instanceof SegmentView view ? view.segment().findTable(Schema.HEADER_INDEX) : null;
     return table == null
         || prefilter.predicatesByField().entrySet().stream()
-            .allMatch(entry -> findValues(table.getColumn(entry.getKey()), entry.getValue()) != null);
+            .allMatch(
+                entry -> findValues(table.getColumn(entry.getKey()), entry.getValue()) != null);
   }
 
   /** Returns values that include all of the column's that pass, or null if no list can. */
