@@ -49,6 +49,11 @@ public record HeaderPrefilter(
     return true;
   }
 
+  public boolean acceptsNull(Field field) {
+    Predicate<@Nullable Object> predicate = predicatesByField.get(field);
+    return predicate == null || predicate.test(null);
+  }
+
   /** Returns whether a header may have passed before a change, and may be skipped after it. */
   public boolean mayStopMatching(Row before, @Nullable Row after) {
     return mayMatch(before::get)

@@ -6,6 +6,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Interpreter;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Selection;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +92,7 @@ record ViewRowFilter(Expression expression, Condition condition) {
 
   private HeaderPrefilter.HeaderTest createTest(Deadline deadline) {
     EvaluationContext evaluation = new EvaluationContext(new Object[0], deadline);
-    return (id, values) -> {
+    return (DocumentId id, Function<Field, @Nullable Object> values) -> {
       evaluation.setDocument(new HeaderValues(id, values));
       try {
         return Interpreter.isTrue(expression, evaluation);

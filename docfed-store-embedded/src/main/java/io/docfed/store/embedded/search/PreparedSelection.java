@@ -16,7 +16,6 @@ import io.docfed.store.embedded.state.DocumentSource;
 import io.docfed.store.embedded.state.SegmentView;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A selection, with the work done that is the same for every source. For one thread. */
@@ -114,15 +113,15 @@ final class PreparedSelection {
     Table table =
         source instanceof SegmentView view ? view.segment().findTable(Schema.HEADER_INDEX) : null;
     return table == null
-        || prefilter.predicatesByField().entrySet().stream()
-            .allMatch(
-                entry -> findValues(table.getColumn(entry.getKey()), entry.getValue()) != null);
+        || prefilter.predicatesByField().keySet().stream()
+            .allMatch(field -> findValues(prefilter, table, field) != null);
   }
 
-  /** Returns values that include all of the column's that pass, or null if no list can. */
+  /** Returns values that include all of the field's that pass, or null if no list can. */
   private static @Nullable List<String> findValues(
-      StoredColumn column, Predicate<@Nullable Object> predicate) {
-    return column.hasNulls() && predicate.test(null) ? null : column.findDistinctStrings();
+      HeaderPrefilter prefilter, Table table, Field field) {
+    StoredColumn column = table.getColumn(field);
+    return column.hasNulls() && prefilter.acceptsNull(field) ? null : column.findDistinctStrings();
   }
 
   /** Returns the atoms, with the prefilter as further filters of the header's atom. */
@@ -146,7 +145,7 @@ final class PreparedSelection {
         .predicatesByField()
         .forEach(
             (field, predicate) -> {
-              List<String> strings = findValues(table.getColumn(field), predicate);
+              List<String> strings = findValues(prefilter, table, field);
               if (strings != null) {
                 List<Object> values = new ArrayList<>(strings);
                 values.removeIf(predicate.negate());
