@@ -15,6 +15,7 @@
   </licenses>
 
   <modules>
+    <module>docfed-test-support</module>
     <module>docfed-model</module>
     <module>docfed-rpc</module>
     <module>docfed-planner</module>

@@ -33,14 +33,13 @@ import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.node.SourceNode;
 import io.docfed.source.wire.SourceViews;
+import io.docfed.testing.TestPorts;
 import io.docfed.view.node.ViewMonitor;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -50,7 +49,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -124,7 +122,12 @@ final class TestCluster implements AutoCloseable {
     for (Source source : federation.getSources()) {
       nodes.add(
           new Topology.Node(
-              source.name(), Topology.Role.SOURCE, source.name(), 0, "127.0.0.1", findFreePort()));
+              source.name(),
+              Topology.Role.SOURCE,
+              source.name(),
+              0,
+              "127.0.0.1",
+              TestPorts.allocatePort()));
     }
     Topology topology = new Topology(nodes);
     for (Topology.Node node : nodes) {
@@ -246,20 +249,6 @@ final class TestCluster implements AutoCloseable {
               assertThat(admin.readMetric("docfed_lane_running{lane=\"bulk\"}")).isZero();
               assertThat(admin.readMetric("docfed_reserved_memory_bytes")).isZero();
             });
-  }
-
-  private static int findFreePort() throws IOException {
-    while (true) {
-      try (ServerSocket socket =
-          new ServerSocket(
-              ThreadLocalRandom.current().nextInt(20_000, 32_000),
-              1,
-              InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (BindException _) {
-        // The port is in use, so another is drawn.
-      }
-    }
   }
 
   private static String generateOrders() {

@@ -12,18 +12,14 @@ import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.testing.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -49,18 +45,15 @@ final class TestLogCluster implements AutoCloseable {
 
   static Topology createTopology() {
     List<Topology.Node> members = new ArrayList<>();
-    Set<Integer> ports = new HashSet<>();
-    while (members.size() < MEMBER_COUNT) {
-      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        if (ports.add(port)) {
-          String name = "log-" + members.size();
-          members.add(
-              new Topology.Node(name, Topology.Role.COMMIT_LOG, null, 0, "127.0.0.1", port));
-        }
-      } catch (IOException _) {
-        // The port is in use.
-      }
+    for (int index = 0; index < MEMBER_COUNT; index++) {
+      members.add(
+          new Topology.Node(
+              "log-" + index,
+              Topology.Role.COMMIT_LOG,
+              null,
+              0,
+              "127.0.0.1",
+              TestPorts.allocatePort()));
     }
     return new Topology(members);
   }

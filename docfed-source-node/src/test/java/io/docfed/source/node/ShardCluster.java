@@ -44,19 +44,15 @@ import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.MemoryStoreProvider;
 import io.docfed.source.testing.Orders;
 import io.docfed.source.wire.SubqueryCodec;
+import io.docfed.testing.TestPorts;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -64,7 +60,6 @@ import java.util.function.BooleanSupplier;
  * The replicas of one shard on loopback sockets, an in-memory commit log, and the expected data.
  */
 public final class ShardCluster implements AutoCloseable {
-  private static final Set<Integer> DRAWN_PORTS = ConcurrentHashMap.newKeySet();
   private static final Credentials CREDENTIALS = Credentials.ofSecret("0123456789abcdef");
 
   final Random random = new Random(1);
@@ -90,7 +85,7 @@ public final class ShardCluster implements AutoCloseable {
     for (int i = 0; i < replicaCount; i++) {
       members.add(
           new Topology.Node(
-              "shop-" + i, Topology.Role.SOURCE, "shop", 0, "127.0.0.1", findFreePort()));
+              "shop-" + i, Topology.Role.SOURCE, "shop", 0, "127.0.0.1", TestPorts.allocatePort()));
     }
     topology = new Topology(members);
     sources = new RemoteSources(federation, topology, transport);
@@ -100,22 +95,6 @@ public final class ShardCluster implements AutoCloseable {
     }
     for (SourceNode node : nodes) {
       waitUntil(node::isReady);
-    }
-  }
-
-  /**
-   * Stays below the ephemeral range, so that no outgoing connection takes a stopped node's port.
-   */
-  private static int findFreePort() {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        if (DRAWN_PORTS.add(port)) {
-          return socket.getLocalPort();
-        }
-      } catch (IOException inUse) {
-        // Another port is drawn.
-      }
     }
   }
 

@@ -12,10 +12,9 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.conformance.TestCatalog;
+import io.docfed.testing.TestPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +36,7 @@ final class MongoServer {
   private static MongoServer standalone;
 
   private final Path directory = Files.createTempDirectory("docfed-mongodb");
-  private final int port = findFreePort();
+  private final int port = TestPorts.allocatePort();
   private MongoClient client;
   private final AtomicInteger databaseCount = new AtomicInteger();
   private List<String> topologyArguments;
@@ -118,7 +117,7 @@ final class MongoServer {
   }
 
   private void launchRouter() throws IOException {
-    storePort = findFreePort();
+    storePort = TestPorts.allocatePort();
     router =
         new ProcessBuilder(
                 "mongos",
@@ -231,12 +230,6 @@ final class MongoServer {
       MoreFiles.deleteRecursively(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
     }
   }
 }

@@ -6,9 +6,8 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.store.postgresql.table.Sql;
+import io.docfed.testing.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assumptions;
@@ -38,25 +36,10 @@ final class TestServer implements BeforeAllCallback, AfterAllCallback {
     server =
         new LocalPostgres(
             Files.createTempDirectory("docfed-postgres"),
-            findFreePort(),
+            TestPorts.allocatePort(),
             "fsync=off",
             "timezone=Asia/Kathmandu");
     server.start();
-  }
-
-  /** Stays below the ephemeral ports, so that the port is still free after a restart. */
-  private static int findFreePort() {
-    while (true) {
-      try (ServerSocket socket =
-          new ServerSocket(
-              ThreadLocalRandom.current().nextInt(32_500, 32_768),
-              1,
-              InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (IOException _) {
-        // The port is in use.
-      }
-    }
   }
 
   /** Signals the server's own processes. */

@@ -11,11 +11,10 @@ import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.testing.TestPorts;
 import io.docfed.view.build.BuildSettings;
 import io.docfed.view.build.Replicas;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,17 +155,15 @@ class ViewReplicaTest extends ViewFixture {
         .allMatch(view -> view.state() == ViewStatus.State.READY && view.position() >= snapshot);
   }
 
-  private static Topology createTopology() throws IOException {
-    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Topology(
-          Stream.of(first.getLocalPort(), second.getLocalPort())
-              .map(
-                  port ->
-                      new Topology.Node(
-                          "view" + port, Topology.Role.VIEW, null, 0, "127.0.0.1", port))
-              .toList());
-    }
+  private static Topology createTopology() {
+    return new Topology(
+        Stream.generate(TestPorts::allocatePort)
+            .limit(2)
+            .map(
+                port ->
+                    new Topology.Node(
+                        "view" + port, Topology.Role.VIEW, null, 0, "127.0.0.1", port))
+            .toList());
   }
 
   private ViewHost startReplica(Topology topology, int index) throws IOException {
