@@ -57,8 +57,12 @@ public final class Row {
   }
 
   public Row with(Field field, @Nullable Object value) {
-    @Nullable Object[] copy = Arrays.copyOf(values, Math.max(values.length, field.index() + 1));
-    copy[field.index()] = value;
+    return with(field.index(), value);
+  }
+
+  public Row with(int fieldIndex, @Nullable Object value) {
+    @Nullable Object[] copy = Arrays.copyOf(values, Math.max(values.length, fieldIndex + 1));
+    copy[fieldIndex] = value;
     return new Row(copy);
   }
 

@@ -1,0 +1,24 @@
+package io.docfed.source.capture;
+
+import io.docfed.model.change.RowKey;
+
+/** An element of a {@link ChangeStream}. */
+public sealed interface ChangeEvent {
+  /**
+   * An insert or an update. Omitted fields keep their values. An update of the key is a delete of
+   * the old key, a delete of the new key, and then an upsert.
+   */
+  record Upsert(RowKey key, CapturedRow row) implements ChangeEvent {}
+
+  /** No row has the key any more. */
+  record Delete(RowKey key) implements ChangeEvent {}
+
+  /** Deletes all rows of a fragment. */
+  record Truncate(int fragmentIndex) implements ChangeEvent {}
+
+  /** See {@link ChangeStream#emitBarrier}. The barriers of other streams are delivered too. */
+  record Barrier(String token) implements ChangeEvent {}
+
+  /** The end of a transaction. */
+  record Commit(byte[] position) implements ChangeEvent {}
+}

@@ -1,0 +1,55 @@
+package io.docfed.source.capture;
+
+import java.util.function.BiConsumer;
+import java.time.Duration;
+import io.docfed.model.id.IdList;
+import org.jspecify.annotations.Nullable;
+import io.docfed.model.change.RowKey;
+
+/**
+ * The committed transactions of an {@link OwnerDatabase}, each whole and in commit order, and reads
+ * of its current rows. For one thread. Any method may throw {@link ContinuityException}, and the
+ * stream is unusable after any exception.
+ */
+public interface ChangeStream extends AutoCloseable {
+  /** Returns the next event, or null if none arrives within the timeout. */
+  @Nullable ChangeEvent pollEvent(Duration timeout);
+
+  /**
+   * Commits a transaction whose only event is a {@link ChangeEvent.Barrier}. It follows every
+   * transaction that has committed, or that a read has seen, before this call.
+   */
+  void emitBarrier(String token);
+
+  /**
+   * Waits until reads see every delivered transaction, and then verifies that no row has changed
+   * without an event, as by DDL.
+   */
+  void verifyContinuity();
+
+  /** Lets the database discard the changes before a position of this stream. */
+  void acknowledge(byte[] position);
+
+  /**
+   * Reads the next range of rows in a short transaction, and returns false after the last. All
+   * ranges together contain each row that has no event during the scan, and may repeat others.
+   */
+  boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer);
+
+  /**
+   * Reads the current rows of some documents in one fragment.
+   *
+   * @param itemKey restricts the rows to those with this key, unless it is null
+   */
+  void readRows(
+      int fragmentIndex, IdList ids, @Nullable Object itemKey, BiConsumer<RowKey, CapturedRow> consumer);
+
+  /**
+   * Verifies that the database still serves this stream, and returns the size of the change log
+   * that it retains for it. Called about once a second.
+   */
+  long checkRetainedBytes();
+
+  @Override
+  void close();
+}

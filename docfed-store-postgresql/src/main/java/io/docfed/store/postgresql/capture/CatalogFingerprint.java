@@ -1,0 +1,106 @@
+package io.docfed.store.postgresql.capture;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.docfed.store.postgresql.table.CatalogTable;
+import java.util.stream.Collectors;
+import java.sql.Connection;
+import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.mapping.DateFormat;
+import io.docfed.model.schema.Field;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.mapping.FragmentMapping;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import com.google.common.collect.Lists;
+import io.docfed.store.postgresql.MappedDatabase;
+import org.jspecify.annotations.Nullable;
+import java.sql.SQLException;
+import io.docfed.store.postgresql.table.Sql;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * A hash of all that can change mapped values without an event in the stream: the source's view and
+ * mapping, and the catalog rows of the tables, mapped columns, enum labels, partitions and
+ * publication. A catalog row's xmin changes with every DDL statement that updates it. Reading it
+ * locks none of the owner's tables.
+ */
+final class CatalogFingerprint {
+  /** A root's relfilenode is omitted, because VACUUM FULL changes it, and its TRUNCATE has an event. */
+  private static final String TABLE_EXPRESSION =
+      """
+      (WITH RECURSIVE root AS (SELECT to_regclass({})::oid AS id),
+        tree(id, link) AS (SELECT id, NULL::text FROM root
+          UNION ALL SELECT inhrelid, i.xmin::text FROM pg_inherits i JOIN tree ON inhparent = id),
+        mapped AS (SELECT attnum, atttypid, a.xmin::text AS version FROM pg_attribute a JOIN root ON attrelid = id
+          WHERE attname = ANY({})),
+        types(id) AS (SELECT atttypid FROM mapped
+          UNION SELECT unnest(ARRAY[typbasetype, typelem]) FROM pg_type JOIN types ON oid = id)
+      SELECT concat_ws(' ',
+        (SELECT string_agg(concat_ws('/', id, link, relreplident, relpersistence, relispartition,
+            CASE WHEN link IS NOT NULL THEN relfilenode END), ',' ORDER BY id) FROM tree JOIN pg_class ON oid = id),
+        (SELECT string_agg(concat(attnum, '/', version), ',' ORDER BY attnum) FROM mapped),
+        (SELECT string_agg(concat(e.oid, '/', enumlabel), ',' ORDER BY e.oid) FROM pg_enum e JOIN types ON enumtypid = id),
+        (SELECT string_agg(DISTINCT indkey::text, ',') FROM pg_index JOIN root ON indrelid = id
+          WHERE indisunique AND indisvalid AND indimmediate AND indpred IS NULL AND indkey::int2[] && ARRAY(SELECT attnum FROM mapped)
+            OR indisprimary OR indisreplident)))""";
+
+  private static final String PUBLICATION_EXPRESSION =
+      """
+      (SELECT concat(p.xmin, ' ', (SELECT string_agg(concat(prrelid, '/', r.xmin), ',' ORDER BY prrelid)
+          FROM pg_publication_rel r WHERE prpubid = p.oid)) FROM pg_publication p WHERE pubname = {})""";
+
+  private final Sql query;
+  private final String definition;
+
+  CatalogFingerprint(MappedDatabase database, Publication publication) {
+    List<Sql> parts = new ArrayList<>();
+    parts.add(Sql.of(PUBLICATION_EXPRESSION, Sql.quoteLiteral(publication.name())));
+    StringJoiner description = new StringJoiner(" ");
+    for (FragmentMapping mapping : database.getMappings()) {
+      List<FieldMapping> fields = Lists.asList(mapping.identity(), mapping.fields().toArray(FieldMapping[]::new));
+      parts.add(
+          Sql.of(
+              TABLE_EXPRESSION,
+              Sql.quoteLiteral(CatalogTable.quoteTableName(mapping.name())),
+              fields.stream()
+                  .filter(field -> !field.isConstant())
+                  .map(field -> Sql.quoteLiteral(field.getName()))
+                  .collect(Collectors.joining(", ", "ARRAY[", "]::name[]"))));
+      description.add(mapping.ids().offset() + mapping.ids().prefix()).add(mapping.view().selection().toString());
+      fields.forEach(field -> description.add(describeField(field)));
+    }
+    query = Sql.of("SELECT concat_ws(';', {})", Sql.join(", ", parts));
+    definition = description.toString();
+  }
+
+  private static String describeField(FieldMapping mapping) {
+    Field field = mapping.getField();
+    DateFormat format = mapping.getDateFormat();
+    return Arrays.toString(
+        new @Nullable Object[] {
+          field.index(),
+          field.type(),
+          field.nullable(),
+          mapping.isConstant() ? Arrays.asList(mapping.getConstant()) : mapping.getName(),
+          new TreeMap<>(mapping.getCodes()),
+          mapping.getUnit(),
+          format == null ? null : format.getPattern(),
+          mapping.getTimeZone()
+        });
+  }
+
+  String read(Connection connection) throws SQLException {
+    String catalog = query.queryStrings(connection).getFirst();
+    return Hashing.murmur3_128().hashString(definition + catalog, UTF_8).toString();
+  }
+
+  void verify(Connection connection, String expected) throws SQLException {
+    if (!read(connection).equals(expected)) {
+      throw new ContinuityException(
+          "the source's mapping, or a mapped table's columns, keys, partitions or publication have changed");
+    }
+  }
+}

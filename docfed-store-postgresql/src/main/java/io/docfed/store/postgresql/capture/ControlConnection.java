@@ -1,0 +1,86 @@
+package io.docfed.store.postgresql.capture;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.sql.Connection;
+import io.docfed.model.Deadline;
+import java.time.Duration;
+import io.docfed.store.postgresql.MappedDatabase;
+import org.jspecify.annotations.Nullable;
+import java.sql.SQLException;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * The ordinary connection beside a stream. It is replaced regularly, so that after a failover it
+ * reaches the new primary even if the old one still answers. For one thread.
+ */
+final class ControlConnection implements AutoCloseable {
+  private static final Duration MAX_AGE = Duration.ofSeconds(2);
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Work in autocommit mode. */
+  interface Work<T> {
+    T run(Connection connection) throws SQLException;
+  }
+
+  private final MappedDatabase database;
+  private final Deadline lifetime;
+  private final Runnable canceller = this::abort;
+  private volatile @Nullable Connection connection;
+  private Deadline expiry = Deadline.after(Duration.ZERO);
+
+  ControlConnection(MappedDatabase database, Deadline lifetime) {
+    this.database = database;
+    this.lifetime = lifetime;
+    lifetime.addCancelListener(canceller);
+  }
+
+  MappedDatabase getDatabase() {
+    return database;
+  }
+
+  @CanIgnoreReturnValue
+  <T> T call(Work<T> work) {
+    lifetime.check();
+    try {
+      if (expiry.isExpired()) {
+        close(connection);
+        connection = database.connect(SOCKET_TIMEOUT);
+        expiry = Deadline.after(MAX_AGE);
+      }
+      return work.run(requireNonNull(connection));
+    } catch (SQLException e) {
+      throw database.translateError(e);
+    }
+  }
+
+  private void abort() {
+    abort(connection);
+  }
+
+  /** Closes the socket, also while another thread waits on it. */
+  static void abort(@Nullable Connection target) {
+    try {
+      if (target != null) {
+        target.abort(Runnable::run);
+      }
+    } catch (SQLException _) {
+      // The driver throws this only for a null executor.
+    }
+  }
+
+  private static void close(@Nullable Connection target) {
+    try {
+      if (target != null) {
+        target.close();
+      }
+    } catch (SQLException _) {
+      abort(target);
+    }
+  }
+
+  @Override
+  public void close() {
+    lifetime.removeCancelListener(canceller);
+    close(connection);
+  }
+}

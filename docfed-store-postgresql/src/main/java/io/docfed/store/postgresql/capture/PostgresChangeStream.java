@@ -1,0 +1,195 @@
+package io.docfed.store.postgresql.capture;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.nio.ByteBuffer;
+import io.docfed.source.capture.CapturedRow;
+import io.docfed.source.capture.ChangeEvent;
+import io.docfed.source.capture.ChangeStream;
+import io.docfed.model.Deadline;
+import java.util.Deque;
+import java.time.Duration;
+import io.docfed.model.id.IdList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import io.docfed.model.change.RowKey;
+import java.sql.SQLException;
+import java.util.Set;
+import com.google.common.base.Splitter;
+import io.docfed.store.postgresql.table.Sql;
+
+/** The stream of one replication slot. */
+final class PostgresChangeStream implements ChangeStream {
+  private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(2);
+  private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_PENDING_XID_COUNT = 100_000;
+  private static final int FETCH_ROW_COUNT = 64;
+
+  /** The bound tables, and the position after which the stream delivers. */
+  record Start(List<CapturedTable> tables, WalPosition position) {}
+
+  private final ControlConnection control;
+  private final ReplicationReader reader;
+  private final CatalogFingerprint fingerprint;
+  private final ReplicationSlots slots;
+  private final long clusterId;
+  private final Start start;
+  private final TableScan scan;
+  private final PgOutputDecoder decoder;
+  private final Deque<ChangeEvent> events = new ArrayDeque<>();
+
+  /** Delivered transactions that may still be invisible, as while they await a standby. */
+  private final List<Integer> pendingXids = new ArrayList<>();
+
+  PostgresChangeStream(
+      ControlConnection control,
+      ReplicationReader reader,
+      CatalogFingerprint fingerprint,
+      ReplicationSlots slots,
+      long clusterId,
+      Start start) {
+    this.control = control;
+    this.reader = reader;
+    this.fingerprint = fingerprint;
+    this.slots = slots;
+    this.clusterId = clusterId;
+    this.start = start;
+    scan = new TableScan(control, start.tables());
+    decoder = new PgOutputDecoder(start.tables(), start.position(), events::add, pendingXids::add);
+  }
+
+  /** Waits until every transaction from before the slot's creation is visible or aborted. */
+  void awaitEarlierTransactions(Deadline lifetime) {
+    Sql newXid =
+        Sql.bind(
+            control.call(connection -> Sql.of("SELECT pg_current_xact_id()::text").queryStrings(connection).getFirst()),
+            "xid8");
+    Sql hasPassed = Sql.of("SELECT WHERE pg_snapshot_xmin(pg_current_snapshot()) > {}", newXid);
+    while (!control.call(hasPassed::queryExists)) {
+      lifetime.check();
+      LockSupport.parkNanos(SLOT_POLL_INTERVAL.toNanos());
+    }
+  }
+
+  @Override
+  public @Nullable ChangeEvent pollEvent(Duration timeout) {
+    while (events.isEmpty()) {
+      if (pendingXids.size() > MAX_PENDING_XID_COUNT) {
+        awaitVisibility();
+      }
+      ByteBuffer message = reader.pollMessage(timeout);
+      if (message == null) {
+        return null;
+      }
+      decoder.decodeMessage(message);
+    }
+    return events.remove();
+  }
+
+  @Override
+  public void emitBarrier(String token) {
+    Sql statement =
+        Sql.of(
+            "SELECT pg_logical_emit_message(true, {}, {})",
+            Sql.bind(PgOutputDecoder.BARRIER_PREFIX, "text"),
+            Sql.bind(token, "text"));
+    control.call(statement::queryStrings);
+  }
+
+  @Override
+  public void verifyContinuity() {
+    awaitVisibility();
+    control.call(
+        connection -> {
+          fingerprint.verify(connection, start.position().fingerprint());
+          return true;
+        });
+  }
+
+  private void awaitVisibility() {
+    Deadline deadline = Deadline.after(VISIBILITY_TIMEOUT);
+    while (!pendingXids.isEmpty()) {
+      removeVisibleXids(control.call(Sql.of("SELECT pg_current_snapshot()::text")::queryStrings).getFirst());
+      if (!pendingXids.isEmpty()) {
+        if (deadline.isExpired()) {
+          throw control.getDatabase().createUnreachable("a committed transaction stays invisible; it may await a synchronous standby");
+        }
+        LockSupport.parkNanos(VISIBILITY_POLL_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  /** A snapshot is {@code xmin:xmax:running,...} with 64-bit ids, of which the stream has 32 bits. */
+  private void removeVisibleXids(String snapshot) {
+    List<Integer> xids =
+        Splitter.onPattern("[:,]").omitEmptyStrings().splitToStream(snapshot).map(text -> (int) Long.parseLong(text)).toList();
+    int firstUnassignedXid = xids.get(1);
+    Set<Integer> runningXids = Set.copyOf(xids.subList(2, xids.size()));
+    pendingXids.removeIf(xid -> xid - firstUnassignedXid < 0 && !runningXids.contains(xid));
+  }
+
+  @Override
+  public void acknowledge(byte[] position) {
+    reader.acknowledge(WalPosition.decode(position));
+  }
+
+  @Override
+  public boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer) {
+    return scan.scanNextRange(consumer);
+  }
+
+  @Override
+  public void readRows(int fragmentIndex, IdList ids, @Nullable Object itemKey, BiConsumer<RowKey, CapturedRow> consumer) {
+    CapturedTable table =
+        start.tables().stream().filter(candidate -> candidate.getFragmentIndex() == fragmentIndex).findFirst().orElseThrow();
+    Sql query = Sql.of("{} WHERE {}", table.selectRows(), table.matchRows(ids, itemKey));
+    control.call(
+        connection -> {
+          // The driver fetches a result in parts only within a transaction.
+          connection.setAutoCommit(false);
+          try (PreparedStatement statement = query.prepare(connection)) {
+            statement.setFetchSize(FETCH_ROW_COUNT);
+            deliverRows(table, statement.executeQuery(), consumer);
+          }
+          connection.setAutoCommit(true);
+          return true;
+        });
+  }
+
+  private static void deliverRows(CapturedTable table, ResultSet rows, BiConsumer<RowKey, CapturedRow> consumer)
+      throws SQLException {
+    int columnCount = rows.getMetaData().getColumnCount();
+    while (rows.next()) {
+      @Nullable String[] texts = new String[columnCount];
+      for (int index = 0; index < columnCount; index++) {
+        texts[index] = rows.getString(index + 1);
+      }
+      table.deliverRow(texts, consumer);
+    }
+  }
+
+  @Override
+  public long checkRetainedBytes() {
+    String slotName = start.position().slotName();
+    return control.call(
+        connection -> {
+          long byteCount =
+              slots
+                  .findRetainedBytes(connection, slotName, reader.getServerProcessId())
+                  .orElseThrow(() -> control.getDatabase().createUnreachable("it no longer serves the slot " + slotName));
+          slots.dropIdleSlots(connection, clusterId, slotName);
+          return byteCount;
+        });
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+    control.close();
+  }
+}

@@ -1,0 +1,144 @@
+package io.docfed.store.postgresql.capture;
+
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import io.docfed.source.capture.CapturedRow;
+import io.docfed.source.capture.ChangeStream;
+import java.sql.Connection;
+import io.docfed.model.Deadline;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import io.docfed.store.postgresql.MappedDatabase;
+import java.util.Objects;
+import io.docfed.source.capture.OwnerDatabase;
+import io.docfed.model.change.RowKey;
+import java.sql.SQLException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** Creates, resumes and removes the streams of one source. */
+final class PostgresOwnerDatabase implements OwnerDatabase {
+  private static final int MAX_REPORTED_ROWS = 20;
+
+  private final MappedDatabase database;
+  private final ReplicationSlots slots;
+  private final Publication publication;
+
+  PostgresOwnerDatabase(MappedDatabase database) {
+    this.database = database;
+    String name = formatObjectName(database.getSource().name());
+    slots = new ReplicationSlots(name);
+    publication = new Publication(name);
+  }
+
+  /** A slot's name has at most 63 lowercase letters, digits and underscores. */
+  private static String formatObjectName(String sourceName) {
+    String name =
+        sourceName.matches("[a-z0-9-]{1,36}")
+            ? sourceName
+            : sourceName.substring(0, Math.min(sourceName.length(), 27))
+                + "_"
+                + Hashing.murmur3_32_fixed().hashString(sourceName, UTF_8);
+    return "docfed_" + name.replace('-', '_');
+  }
+
+  @Override
+  public List<String> checkPrerequisites(boolean scansValues) {
+    try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
+      List<CapturedTable> tables = control.call(this::bindCheckedTables);
+      List<String> warnings = new ArrayList<>(control.call(slots::describeIdleSlots));
+      if (scansValues) {
+        warnings.addAll(listInvalidRows(new TableScan(control, tables)));
+      }
+      return warnings;
+    }
+  }
+
+  private static List<String> listInvalidRows(TableScan scan) {
+    List<String> descriptions = new ArrayList<>();
+    BiConsumer<RowKey, CapturedRow> collector =
+        (key, row) -> {
+          if (!row.problemsByField().isEmpty() && descriptions.size() < MAX_REPORTED_ROWS) {
+            descriptions.add(
+                "%s (in document %s)"
+                    .formatted(
+                        row.problemsByField().values().iterator().next(),
+                        Objects.requireNonNullElse(key.id(), key.unmappedText())));
+          }
+        };
+    for (boolean hasNext = true; hasNext && descriptions.size() < MAX_REPORTED_ROWS; ) {
+      hasNext = scan.scanNextRange(collector);
+    }
+    return descriptions;
+  }
+
+  private List<CapturedTable> bindCheckedTables(Connection connection) throws SQLException {
+    return new Prerequisites(database, connection, slots, publication).bindCheckedTables();
+  }
+
+  @Override
+  public ChangeStream createStream(long clusterId, Deadline lifetime) {
+    return openStream(
+        clusterId,
+        lifetime,
+        (connection, reader) -> {
+          slots.dropIdleSlots(connection, clusterId, "");
+          publication.createIfDifferent(connection, bindCheckedTables(connection));
+          // A later change of the catalog, also one before the binding, changes the fingerprint.
+          String fingerprint = new CatalogFingerprint(database, publication).read(connection);
+          List<CapturedTable> tables = bindCheckedTables(connection);
+          String slotName = slots.generateName(clusterId);
+          reader.createSlot(slotName);
+          return new PostgresChangeStream.Start(tables, new WalPosition(slotName, fingerprint, 0, 0, 0));
+        });
+  }
+
+  @Override
+  public ChangeStream resumeStream(long clusterId, byte[] encodedPosition, Deadline lifetime) {
+    WalPosition position = WalPosition.decode(encodedPosition);
+    return openStream(
+        clusterId,
+        lifetime,
+        (connection, _) -> {
+          List<CapturedTable> tables = bindCheckedTables(connection);
+          new CatalogFingerprint(database, publication).verify(connection, position.fingerprint());
+          slots.takeSlot(connection, position);
+          return new PostgresChangeStream.Start(tables, position);
+        });
+  }
+
+  private interface Preparation {
+    PostgresChangeStream.Start prepare(Connection connection, ReplicationReader reader) throws SQLException;
+  }
+
+  private ChangeStream openStream(long clusterId, Deadline lifetime, Preparation preparation) {
+    ControlConnection control = new ControlConnection(database, lifetime);
+    ReplicationReader reader = new ReplicationReader(database, lifetime);
+    try {
+      PostgresChangeStream.Start start = control.call(connection -> preparation.prepare(connection, reader));
+      PostgresChangeStream stream =
+          new PostgresChangeStream(
+              control, reader, new CatalogFingerprint(database, publication), slots, clusterId, start);
+      reader.startStream(start.position(), publication.name());
+      if (start.position().isInitial()) {
+        stream.awaitEarlierTransactions(lifetime);
+      }
+      return stream;
+    } catch (RuntimeException e) {
+      reader.close();
+      control.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public List<String> releaseResources() {
+    try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
+      return control.call(
+          connection -> {
+            List<String> steps = new ArrayList<>(slots.dropAllSlots(connection, database));
+            publication.drop(connection).ifPresent(steps::add);
+            return steps;
+          });
+    }
+  }
+}

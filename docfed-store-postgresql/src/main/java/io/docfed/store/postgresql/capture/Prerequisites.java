@@ -1,0 +1,122 @@
+package io.docfed.store.postgresql.capture;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.sql.Connection;
+import java.util.List;
+import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.table.MappedTable;
+import java.sql.SQLException;
+import io.docfed.store.postgresql.table.Sql;
+
+/** Finds all that keeps a database from being followed safely, with the statements that fix it. */
+final class Prerequisites {
+  private static final String SERVER_QUERY =
+      """
+      SELECT problem FROM pg_roles, LATERAL (VALUES
+        (pg_is_in_recovery(), 'the server is a standby; connect to the primary'),
+        (current_setting('wal_level') <> 'logical',
+          'logical decoding is off: ALTER SYSTEM SET wal_level = logical; and restart the server'),
+        (current_setting('max_slot_wal_keep_size') = '-1',
+          'a stopped reader could fill the disk with WAL: ALTER SYSTEM SET max_slot_wal_keep_size = ''10GB''; SELECT pg_reload_conf();'),
+        (NOT {} AND (SELECT count(*) FROM pg_replication_slots) >= current_setting('max_replication_slots')::int,
+          format('no replication slot is free: ALTER SYSTEM SET max_replication_slots = %s; and restart the server',
+            current_setting('max_replication_slots')::int + 10)),
+        (NOT {} AND (SELECT count(*) FROM pg_stat_replication) >= current_setting('max_wal_senders')::int,
+          format('no WAL sender is free: ALTER SYSTEM SET max_wal_senders = %s; and restart the server',
+            current_setting('max_wal_senders')::int + 10)),
+        (NOT rolreplication AND NOT rolsuper,
+          format('the role may not read the WAL: ALTER ROLE %I REPLICATION;', rolname))
+      ) checks(has_failed, problem) WHERE rolname = current_user AND has_failed""";
+
+  /**
+   * Checks the mapped table and its partitions. The arrays hold the names of the key columns and of
+   * all mapped columns.
+   */
+  private static final String TABLE_QUERY =
+      """
+      WITH arguments(root, keys, mapped, version) AS (SELECT {}, {}, {}, {}),
+        relations AS (SELECT c.*, c.oid = root AS is_root, format('%I.%I', nspname, relname) AS name, nspname
+          FROM arguments, {} JOIN pg_class c ON c.oid = t.id JOIN pg_namespace n ON n.oid = relnamespace),
+        indexes AS (SELECT indrelid, indisprimary, indisreplident,
+            ARRAY(SELECT attname::text FROM unnest(indkey) WITH ORDINALITY k(number, n)
+              LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = number WHERE n <= indnkeyatts) AS names
+          FROM pg_index WHERE indrelid IN (SELECT oid FROM relations)
+            AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL)
+      SELECT problem FROM arguments, relations r,
+        LATERAL (SELECT string_agg(quote_ident(key), ', ') AS key_list FROM unnest(keys) key) k, LATERAL (VALUES
+        (relkind NOT IN ('r', 'p'), format('%s is a view or a foreign table, whose changes are not in the WAL', name)),
+        (relkind = 'r' AND relpersistence <> 'p', format('%1$s is unlogged: ALTER TABLE %1$s SET LOGGED;', name)),
+        (NOT is_root AND NOT relispartition, format('%s inherits from %s; only partitions are supported', name, root)),
+        (is_root AND NOT has_schema_privilege(relnamespace, 'USAGE'),
+          format('the role may not use the schema: GRANT USAGE ON SCHEMA %I TO %I;', nspname, current_user)),
+        (is_root AND NOT (SELECT bool_and(has_column_privilege(r.oid, m, 'SELECT')) FROM unnest(mapped) m),
+          format('the role may not read %1$s: GRANT SELECT ON %1$s TO %2$I;', name, current_user)),
+        (is_root AND row_security_active(r.oid),
+          format('row security would hide rows of %s from the first load: ALTER ROLE %I BYPASSRLS;', name, current_user)),
+        (is_root AND relkind IN ('r', 'p') AND NOT EXISTS (SELECT FROM indexes WHERE indrelid = r.oid AND names <@ keys),
+          format('no immediate unique index keeps the keys of %1$s distinct: CREATE UNIQUE INDEX ON %1$s (%2$s);', name, key_list)),
+        (is_root AND relkind = 'p' AND NOT EXISTS (SELECT FROM indexes WHERE indrelid = r.oid AND indisprimary),
+          format('a new partition of %1$s would have no replica identity, so that its updates would fail: ALTER TABLE %1$s ADD PRIMARY KEY (%2$s);', name, key_list)),
+        (relkind IN ('r', 'p') AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM indexes WHERE indrelid = r.oid AND keys <@ names
+            AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)),
+          format('the WAL does not identify a deleted row of %1$s by (%2$s): ALTER TABLE %1$s REPLICA IDENTITY FULL;', name, key_list))
+        ) checks(has_failed, problem) WHERE has_failed
+      UNION ALL
+      SELECT problem FROM arguments, relations r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped, LATERAL (VALUES
+        (is_root AND relkind IN ('r', 'p') AND attname = ANY(keys) AND NOT attnotnull,
+          format('the key column %2$I of %1$s allows NULL: ALTER TABLE %1$s ALTER %2$I SET NOT NULL;', name, attname)),
+        (is_root AND attname = ANY(mapped) AND (attgenerated = 'v' OR attgenerated = 's' AND version < 18),
+          format('column %I of %s is generated, so its values are not in the stream; only PostgreSQL 18 and later send stored ones', attname, name)),
+        (attgenerated = 'v' AND (relreplident = 'f' OR attname IN (SELECT unnest(names) FROM indexes WHERE indrelid = r.oid)),
+          format('the replica identity of %s includes the virtual column %I, so that its updates would fail once it is published', name, attname))
+        ) checks(has_failed, problem) WHERE has_failed""";
+
+  private final MappedDatabase database;
+  private final Connection connection;
+  private final ReplicationSlots slots;
+  private final Publication publication;
+
+  Prerequisites(MappedDatabase database, Connection connection, ReplicationSlots slots, Publication publication) {
+    this.database = database;
+    this.connection = connection;
+    this.slots = slots;
+    this.publication = publication;
+  }
+
+  /** Changes nothing. Throws SOURCE_ERROR with one line for each problem. */
+  List<CapturedTable> bindCheckedTables() throws SQLException {
+    List<String> problems = new ArrayList<>(listServerProblems());
+    List<CapturedTable> tables = new ArrayList<>();
+    for (MappedTable mapped : database.bindTables(connection)) {
+      tables.add(CapturedTable.bind(connection, mapped));
+      problems.addAll(listTableProblems(mapped, tables.getLast()));
+    }
+    String statements = publication.formatMissingStatements(connection, tables);
+    if (!statements.isEmpty() && !publication.isCreatable(connection, tables)) {
+      problems.add("the role may not publish the tables, so their owner must, after any change above: " + statements);
+    }
+    if (!problems.isEmpty()) {
+      throw database.createError(
+          problems.stream().distinct().collect(Collectors.joining("\n  ", "its database is not ready for mode: live:\n  ", "")));
+    }
+    return tables;
+  }
+
+  private List<String> listServerProblems() throws SQLException {
+    boolean isStandby = Sql.of("SELECT WHERE pg_is_in_recovery()").queryExists(connection);
+    boolean hasSlot = !isStandby && slots.hasSlot(connection);
+    return Sql.of(SERVER_QUERY, hasSlot, hasSlot).queryStrings(connection);
+  }
+
+  private List<String> listTableProblems(MappedTable mapped, CapturedTable table) throws SQLException {
+    return Sql.of(
+            TABLE_QUERY,
+            Sql.bind(mapped.getSqlName(), "regclass"),
+            Sql.bindArray(table.listKeyNames(), "text"),
+            Sql.bindArray(table.listColumnNames(), "text"),
+            connection.getMetaData().getDatabaseMajorVersion(),
+            mapped.getCatalog().selectDescendants())
+        .queryStrings(connection);
+  }
+}

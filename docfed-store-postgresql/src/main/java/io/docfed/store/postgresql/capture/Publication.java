@@ -1,0 +1,78 @@
+package io.docfed.store.postgresql.capture;
+
+import java.util.stream.Collectors;
+import java.sql.Connection;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Optional;
+import java.sql.SQLException;
+import io.docfed.store.postgresql.table.Sql;
+
+/** The publication of exactly one source's mapped tables. The owner may create it in advance. */
+record Publication(String name) {
+  /** The first version that can publish stored generated columns. */
+  static final int GENERATED_COLUMNS_VERSION = 18;
+
+  /** Returns the statements that make the publication correct, or "" if it is. */
+  String formatMissingStatements(Connection connection, List<CapturedTable> tables) throws SQLException {
+    List<String> tableIds = tables.stream().map(table -> table.getTableId() + "").distinct().toList();
+    List<Boolean> isCorrect =
+        Sql.of(
+                """
+                SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubviaroot AND NOT puballtables
+                  AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's'
+                  AND (SELECT count(*) = {} AND bool_and(prrelid = ANY({})
+                      AND to_jsonb(r) ->> 'prqual' IS NULL AND to_jsonb(r) ->> 'prattrs' IS NULL)
+                    FROM pg_publication_rel r WHERE prpubid = p.oid)
+                FROM pg_publication p WHERE pubname = {}""",
+                tableIds.size(), Sql.bindArray(tableIds, "oid"), Sql.bind(name, "name"))
+            .queryRows(connection, row -> row.getBoolean(1));
+    if (isCorrect.contains(true)) {
+      return "";
+    }
+    return "%sCREATE PUBLICATION %s FOR TABLE %s WITH (publish_via_partition_root = true%s);"
+        .formatted(
+            isCorrect.isEmpty() ? "" : "DROP PUBLICATION " + name + "; ",
+            name,
+            tables.stream().map(CapturedTable::getQualifiedName).distinct().collect(Collectors.joining(", ")),
+            connection.getMetaData().getDatabaseMajorVersion() >= GENERATED_COLUMNS_VERSION
+                ? ", publish_generated_columns = stored"
+                : "");
+  }
+
+  /** Returns whether the session's role may run {@link #formatMissingStatements}. */
+  boolean isCreatable(Connection connection, List<CapturedTable> tables) throws SQLException {
+    return Sql.of(
+            """
+            SELECT WHERE has_database_privilege(current_database(), 'CREATE')
+              AND current_setting('transaction_read_only') = 'off'
+              AND NOT EXISTS (SELECT FROM pg_class WHERE oid = ANY({}) AND NOT pg_has_role(relowner, 'USAGE'))
+              AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = {} AND NOT pg_has_role(pubowner, 'USAGE'))""",
+            Sql.bindArray(Lists.transform(tables, table -> table.getTableId() + ""), "oid"),
+            Sql.bind(name, "name"))
+        .queryExists(connection);
+  }
+
+  /** Call this only for tables with a replica identity, or the owner's updates would fail. */
+  void createIfDifferent(Connection connection, List<CapturedTable> tables) throws SQLException {
+    String statements = formatMissingStatements(connection, tables);
+    if (!statements.isEmpty()) {
+      Sql.of("{}", statements).execute(connection);
+    }
+  }
+
+  /** Describes what was done, or what is left to the publication's owner. */
+  Optional<String> drop(Connection connection) throws SQLException {
+    List<Boolean> isOwned =
+        Sql.of("SELECT pg_has_role(pubowner, 'USAGE') FROM pg_publication WHERE pubname = {}", Sql.bind(name, "name"))
+            .queryRows(connection, row -> row.getBoolean(1));
+    if (isOwned.isEmpty()) {
+      return Optional.empty();
+    }
+    if (!isOwned.getFirst()) {
+      return Optional.of("another role created the publication, and can remove it: DROP PUBLICATION " + name + ";");
+    }
+    Sql.of("DROP PUBLICATION {}", name).execute(connection);
+    return Optional.of("dropped the publication " + name);
+  }
+}

@@ -1,0 +1,162 @@
+package io.docfed.store.postgresql.capture;
+
+import java.util.concurrent.BlockingQueue;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import io.docfed.source.capture.ContinuityException;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import java.time.Duration;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.postgresql.replication.LogSequenceNumber;
+import io.docfed.store.postgresql.MappedDatabase;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.PGReplicationStream;
+import java.sql.SQLException;
+import java.util.concurrent.Semaphore;
+import java.util.Set;
+import java.sql.Statement;
+import java.util.concurrent.TimeUnit;
+import static java.util.Objects.requireNonNull;
+
+/** The replication connection. Its thread reads a bounded number of bytes ahead of the consumer. */
+final class ReplicationReader implements AutoCloseable {
+  private static final int MAX_QUEUED_BYTES = 8 << 20;
+  private static final int MESSAGE_OVERHEAD_BYTES = 96;
+  private static final int STATUS_INTERVAL_MILLIS = 1000;
+  private static final ByteBuffer END_OF_STREAM = ByteBuffer.allocate(0);
+
+  /** A missing WAL segment or publication, and an unreadable WAL record. No retry gets past them. */
+  private static final Set<String> PERMANENT_STATES = Set.of("58P01", "42704", "XX000", "XX001");
+
+  private final MappedDatabase database;
+  private final Deadline lifetime;
+  private final Runnable canceller = this::abort;
+  private final BlockingQueue<ByteBuffer> messages = new LinkedBlockingQueue<>();
+  private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
+  private volatile @Nullable Connection connection;
+  private volatile @Nullable RuntimeException failure;
+  private volatile long acknowledgedLsn;
+  private volatile boolean isClosed;
+  private int serverProcessId;
+
+  ReplicationReader(MappedDatabase database, Deadline lifetime) {
+    this.database = database;
+    this.lifetime = lifetime;
+    lifetime.addCancelListener(canceller);
+  }
+
+  private PGConnection connect() throws SQLException {
+    if (connection == null) {
+      connection = database.connectForReplication();
+      lifetime.check();
+    }
+    return requireNonNull(connection).unwrap(PGConnection.class);
+  }
+
+  /** Blocks until the owner's running transactions have ended. */
+  void createSlot(String slotName) throws SQLException {
+    var _ = connect();
+    try (Statement statement = requireNonNull(connection).createStatement()) {
+      statement.execute("CREATE_REPLICATION_SLOT " + slotName + " LOGICAL pgoutput NOEXPORT_SNAPSHOT");
+    }
+  }
+
+  /** Starts at the position's own transaction. */
+  void startStream(WalPosition position, String publicationName) {
+    try {
+      PGReplicationStream stream =
+          connect()
+              .getReplicationAPI()
+              .replicationStream()
+              .logical()
+              .withSlotName(position.slotName())
+              .withStartPosition(position.getLsn())
+              .withSlotOption("proto_version", 1)
+              .withSlotOption("publication_names", publicationName)
+              .withSlotOption("messages", true)
+              .withStatusInterval(STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+              // By default the driver acknowledges the position of each keepalive message.
+              .withAutomaticFlush(false)
+              .start();
+      serverProcessId = connect().getBackendPID();
+      Thread.ofPlatform().daemon().name("replication-reader").start(() -> readMessages(stream));
+    } catch (SQLException e) {
+      throw translateError(e);
+    }
+  }
+
+  int getServerProcessId() {
+    return serverProcessId;
+  }
+
+  private void readMessages(PGReplicationStream stream) {
+    try {
+      for (ByteBuffer message = stream.read(); message != null && !isClosed; message = stream.read()) {
+        // The server disconnects a client that does not answer within wal_sender_timeout.
+        while (!freeBytes.tryAcquire(getCost(message), STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+          stream.forceUpdateStatus();
+        }
+        messages.add(message);
+        LogSequenceNumber lsn = LogSequenceNumber.valueOf(acknowledgedLsn);
+        stream.setFlushedLSN(lsn);
+        stream.setAppliedLSN(lsn);
+      }
+      failure = database.createUnreachable("it has ended the replication stream");
+    } catch (SQLException e) {
+      failure = translateError(e);
+    } catch (InterruptedException | RuntimeException e) {
+      failure = database.createUnreachable("the replication stream has failed: " + e);
+    } finally {
+      abort();
+      messages.add(END_OF_STREAM);
+    }
+  }
+
+  private static int getCost(ByteBuffer message) {
+    return Math.min(message.capacity(), MAX_QUEUED_BYTES - MESSAGE_OVERHEAD_BYTES) + MESSAGE_OVERHEAD_BYTES;
+  }
+
+  private RuntimeException translateError(SQLException error) {
+    DocfedException translated = database.translateError(error);
+    return PERMANENT_STATES.contains(String.valueOf(error.getSQLState()))
+        ? new ContinuityException("the replication slot is unreadable: " + translated.getMessage())
+        : translated;
+  }
+
+  /** Returns the next message of pgoutput, or null if none arrives within the timeout. */
+  @Nullable ByteBuffer pollMessage(Duration timeout) {
+    ByteBuffer message;
+    try {
+      message = messages.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw database.createUnreachable("the capture thread was interrupted");
+    }
+    if (message != null && message.capacity() == 0) {
+      throw Objects.requireNonNullElseGet(failure, () -> database.createUnreachable("the replication reader has stopped"));
+    }
+    if (message != null) {
+      freeBytes.release(getCost(message));
+    }
+    return message;
+  }
+
+  /** The next status update carries the position. */
+  void acknowledge(WalPosition position) {
+    acknowledgedLsn = position.commitLsn();
+  }
+
+  private void abort() {
+    isClosed = true;
+    ControlConnection.abort(connection);
+  }
+
+  @Override
+  public void close() {
+    lifetime.removeCancelListener(canceller);
+    abort();
+  }
+}
