@@ -29,6 +29,7 @@
     <module>docfed-store-postgresql</module>
     <module>docfed-store-mongodb</module>
     <module>docfed-store-http</module>
+    <module>docfed-capture</module>
     <module>docfed-mediator</module>
     <module>docfed-view</module>
     <module>docfed-server</module>

@@ -21,6 +21,11 @@ public record AmendmentInfo(
     DROP
   }
 
+  /** Describes a change by a live source's owner, whom its database does not identify. */
+  public static AmendmentInfo ofCapture(Kind kind, String reason) {
+    return new AmendmentInfo("", HashCode.fromInt(0), kind, "owner", reason);
+  }
+
   AmendmentInfo withKind(Kind otherKind) {
     return new AmendmentInfo(amendmentId, bodyHash, otherKind, user, reason);
   }

@@ -1,5 +1,6 @@
 package io.docfed.commitlog;
 
+import org.jspecify.annotations.Nullable;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import java.time.Instant;
@@ -23,6 +24,15 @@ public sealed interface Commit {
     return List.of();
   }
 
+  /** Returns a range of ids that the commit may change without listing them, or null. */
+  default @Nullable IdRange findUnlistedIds() {
+    return switch (this) {
+      case Import imported -> imported.idBounds();
+      case BulkCapture capture -> capture.idBounds();
+      default -> null;
+    };
+  }
+
   /** A commit that lists its row changes. All of them become visible at its number. */
   sealed interface DocumentChanges extends Commit {
     /** Returns one element for each document that changes at the reader's shard or id range. */
@@ -39,14 +49,28 @@ public sealed interface Commit {
   record Transaction(LogPosition position, Instant time, List<Amendment> amendments)
       implements DocumentChanges {}
 
-  /** The changes that a live source's owner has committed, up to streamPosition. */
-  record Capture(
-      LogPosition position,
-      Instant time,
-      String sourceName,
-      StreamPosition streamPosition,
-      List<Amendment> amendments)
+  /** The net changes of whole transactions that a live source's owner has committed. */
+  record Capture(LogPosition position, Instant time, String sourceName, List<Amendment> amendments)
       implements DocumentChanges {}
+
+  /**
+   * A {@link Capture} that is too large to list its documents, so it has no {@link #amendments}.
+   *
+   * @param changes those at the reader's shard, or at all. Iteration reads them from the log
+   */
+  record BulkCapture(
+      LogPosition position, Instant time, String sourceName, IdRange idBounds, Iterable<ShardChange> changes)
+      implements DocumentChanges {
+    @Override
+    public List<Amendment> amendments() {
+      return List.of();
+    }
+
+    @Override
+    public boolean isChunked() {
+      return true;
+    }
+  }
 
   /**
    * Bulk-loaded segments that become visible. Copies of the ids in idBounds are incomplete after

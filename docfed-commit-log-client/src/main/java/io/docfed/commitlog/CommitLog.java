@@ -1,5 +1,8 @@
 package io.docfed.commitlog;
 
+import io.docfed.commitlog.capture.CaptureLog;
+import io.docfed.model.DocfedException;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
@@ -105,15 +108,7 @@ public interface CommitLog extends AutoCloseable {
   /** Commits changes to several documents under one number, or none of them, now or later. */
   Decision commitTransaction(TransactionRequest request, Deadline deadline);
 
-  /**
-   * Commits an owner's changes, whatever was amended. Returns Conflict unless the source's position
-   * is {@link CaptureRequest#from} and the log holds every chunk. A repeated copy of the last
-   * accepted request is a Duplicate. The decision has the source's last commit number.
-   */
-  Decision commitCapture(CaptureRequest request, Deadline deadline);
-
-  /** Returns a state that may be outdated, in which case the next capture is a Conflict. */
-  CaptureState readCaptureState(String sourceName, Deadline deadline);
+  CaptureLog getCaptureLog();
 
   /**
    * Commits a version of the cluster definition, which is also a {@linkplain #commitFence fence}.

@@ -1,5 +1,6 @@
 package io.docfed.commitlog;
 
+import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.model.change.Snapshot;
 
 /**
@@ -17,4 +18,4 @@ public record LogHead(
     long horizon,
     long epoch,
     long metadataVersion,
-    long definitionVersion) {}
+    long definitionVersion, MirrorHeads mirrors) {}

@@ -157,30 +157,7 @@ class TypedCommitTest {
         .isEqualTo(new Decision.Accepted(4));
   }
 
-  @Test
-  void captureCommitsOnceForEachPositionWhateverWasAmended() {
-    StreamPosition first = new StreamPosition(1, "a");
-    StreamPosition second = new StreamPosition(1, "b");
-    List<DocumentWrite> writes = List.of(createWrite("owner", 1, Kind.UPDATE, "west"));
-    commitUpdate(log, "officer", 1, "east");
-    CaptureRequest request = new CaptureRequest("west", 5, StreamPosition.NONE, first, writes);
-
-    assertThat(log.commitCapture(request, NO_DEADLINE)).isEqualTo(new Decision.Accepted(2));
-    assertThat(log.commitCapture(request, NO_DEADLINE)).isEqualTo(new Decision.Duplicate(0, 2));
-    assertThat(
-            log.commitCapture(
-                new CaptureRequest("west", 6, StreamPosition.NONE, first, writes), NO_DEADLINE))
-        .isEqualTo(CONFLICT);
-    assertThat(
-            log.commitCapture(new CaptureRequest("west", 7, first, second, List.of()), NO_DEADLINE))
-        .isEqualTo(new Decision.Accepted(2));
-    assertThat(log.commitCapture(request, NO_DEADLINE)).isEqualTo(CONFLICT);
-    assertThat(log.readCaptureState("west", NO_DEADLINE)).isEqualTo(new CaptureState(second, 7, 2));
-    assertThat(log.readCommits("west", LogPosition.START, NO_DEADLINE).commits())
-        .singleElement()
-        .isInstanceOfSatisfying(
-            Commit.Capture.class, capture -> assertThat(capture.streamPosition()).isEqualTo(first));
-  }
+  
 
   private Decision commitDefinition(long version, int content) {
     return log.commitDefinition(

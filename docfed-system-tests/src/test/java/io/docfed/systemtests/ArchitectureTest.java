@@ -25,6 +25,7 @@ class ArchitectureTest {
           "server",
           "view",
           "mediator",
+          "capture",
           "store",
           "source",
           "definition",

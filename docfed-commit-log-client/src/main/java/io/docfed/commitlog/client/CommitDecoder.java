@@ -1,5 +1,8 @@
 package io.docfed.commitlog.client;
 
+import io.docfed.commitlog.ImportChunkId;
+import java.util.stream.LongStream;
+import java.util.TreeMap;
 import com.google.common.collect.Iterables;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
@@ -45,8 +48,9 @@ record CommitDecoder(LogConnection connection, @Nullable Schema schema) {
               position,
               time,
               capture.sourceName(),
-              capture.streamPosition(),
               decodeWrites(position, time, capture.writes()));
+      case CommitRecord.BulkCapture capture ->
+          new Commit.BulkCapture(position, time, capture.sourceName(), capture.idBounds(), loadChanges(capture, position.number()));
       case CommitRecord.Import imported ->
           new Commit.Import(
               position, time, imported.id(), imported.manifestsByShard(), imported.idBounds());
@@ -79,6 +83,24 @@ record CommitDecoder(LogConnection connection, @Nullable Schema schema) {
                     Iterables.transform(write.parts(), part -> loadChange(part, position.number())),
                     ChangePart.findUploadId(write.parts()),
                     countInlineBytes(write)))
+        .toList();
+  }
+
+  /** Reads one chunk at a time. */
+  private Iterable<ShardChange> loadChanges(CommitRecord.BulkCapture capture, long number) {
+    List<ImportChunkId> chunkIds = new ArrayList<>();
+    new TreeMap<>(capture.chunkCountsByShard())
+        .forEach(
+            (shardName, chunkCount) ->
+                LongStream.range(0, chunkCount).forEach(index -> chunkIds.add(new ImportChunkId(capture.uploadId(), shardName, index))));
+    return Iterables.concat(Iterables.transform(chunkIds, chunkId -> loadChunk(chunkId, number)));
+  }
+
+  private List<ShardChange> loadChunk(ImportChunkId chunkId, long number) {
+    byte[] bytes = connection.query(new Query.ImportChunk(chunkId), number, Deadline.createUnlimited());
+    return DocumentWrite.readList(new ByteReader(bytes)).stream()
+        .flatMap(write -> write.parts().stream())
+        .map(part -> loadChange(part, number))
         .toList();
   }
 

@@ -1,13 +1,14 @@
 package io.docfed.commitlog.client;
 
+import io.docfed.commitlog.capture.CaptureLog;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.schema.Schema;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
-import io.docfed.commitlog.CaptureRequest;
-import io.docfed.commitlog.CaptureState;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
@@ -216,14 +217,8 @@ final class CommitLogClient implements CommitLog {
   }
 
   @Override
-  public Decision commitCapture(CaptureRequest request, Deadline deadline) {
-    return connection.propose(new Command.Capture(request), deadline);
-  }
-
-  @Override
-  public CaptureState readCaptureState(String sourceName, Deadline deadline) {
-    return connection.query(
-        new Query.CaptureStateOf(sourceName), readHead(deadline).snapshot().number(), deadline);
+  public CaptureLog getCaptureLog() {
+    return new CaptureLogClient(this, connection);
   }
 
   @Override
@@ -319,6 +314,7 @@ final class CommitLogClient implements CommitLog {
                     "another import committed during this one, or a source was attached, as snapshot "
                         + commit.getNumber());
             case Commit.Fence _, Commit.DefinitionChange _ -> hasFence = true;
+            case Commit.BulkCapture capture -> checkNotCreated(capture, isImported);
             case Commit.DocumentChanges changes ->
                 changes.amendments().forEach(amendment -> checkNotCreated(amendment, isImported));
           }
@@ -327,6 +323,17 @@ final class CommitLogClient implements CommitLog {
       } while (checked.number() < page.headNumber());
       if (hasFence) {
         checkMetadata.accept(readMetadata(deadline));
+      }
+    }
+  }
+
+  private static void checkNotCreated(Commit.BulkCapture capture, Predicate<DocumentId> isImported) {
+    for (ShardChange change : capture.changes()) {
+      RowChange first = change.change().rows().getFirst();
+      if (first.fragmentIndex() == Schema.HEADER_INDEX && first.before() == null && isImported.test(change.change().id())) {
+        throw new DocfedException(
+            ErrorCode.ALREADY_EXISTS,
+            "source %s has added the document %s during the import".formatted(capture.sourceName(), change.change().id()));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.client;
 
+import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
@@ -42,7 +43,7 @@ final class HeadTracker {
             : federation.getShards().stream()
                 .collect(Collectors.toMap(Shard::getName, Shard::index));
     head =
-        new LogHead(new Snapshot(0, new long[shardIndexes.size()]), LogPosition.START, 0, 0, 0, 0);
+        new LogHead(new Snapshot(0, new long[shardIndexes.size()]), LogPosition.START, 0, 0, 0, 0, MirrorHeads.NONE);
     coveredHead = head;
   }
 
@@ -86,7 +87,7 @@ final class HeadTracker {
             update.horizon(),
             update.epoch(),
             update.metadataVersion(),
-            update.definitionVersion());
+            update.definitionVersion(), update.mirrors());
     head = next;
     if (binding.covers(next.definitionVersion())) {
       coveredHead = next;

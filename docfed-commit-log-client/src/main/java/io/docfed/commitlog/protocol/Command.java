@@ -1,13 +1,13 @@
 package io.docfed.commitlog.protocol;
 
+import io.docfed.commitlog.capture.CaptureChunk;
+import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
-import io.docfed.commitlog.CaptureRequest;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.ImportChunkId;
-import io.docfed.commitlog.StreamPosition;
 import io.docfed.commitlog.TransactionRequest;
 import io.docfed.commitlog.migration.UntypedImports;
 import io.docfed.model.id.DocumentId;
@@ -32,6 +32,9 @@ public sealed interface Command {
 
   /** Commits an owner's changes, unless the source's stream position is not the expected one. */
   record Capture(CaptureRequest request) implements Command {}
+
+  /** Stores a chunk for a later {@link Capture}. */
+  record UploadCapture(CaptureChunk chunk) implements Command {}
 
   /** Commits the change, unless a create or another bulk change follows checkedSnapshot. */
   record CommitBulkChange(long checkedSnapshot, CommitRecord.BulkChange change)
@@ -65,15 +68,14 @@ public sealed interface Command {
 
   /** Returns whether this is one of many large commands that follow each other. */
   default boolean isUpload() {
-    return this instanceof Upload || this instanceof UploadImport;
+    return this instanceof Upload || this instanceof UploadImport || this instanceof UploadCapture;
   }
 
   default byte[] encode() {
     ByteWriter output = new ByteWriter(512);
     switch (this) {
       case Amend(AmendmentBatch batch) -> {
-        output.writeByte(0);
-        batch.documentId().write(output);
+        output.writeByte(batch.checksVersion() ? 0 : 15); batch.documentId().write(output);
         output.writeVarLong(batch.readSnapshot());
         Codecs.writeList(output, batch.members(), Command::writeMember);
       }
@@ -97,16 +99,16 @@ public sealed interface Command {
       case Transact(TransactionRequest request) -> {
         output.writeByte(13);
         output.writeVarLong(request.readSnapshot());
-        output.writeVarLong(request.epoch());
+        output.writeVarLong(request.epoch()); output.writeBoolean(request.checksVersion());
         DocumentWrite.writeList(output, request.writes());
       }
       case Capture(CaptureRequest request) -> {
         output.writeByte(14);
-        output.writeString(request.sourceName());
-        output.writeSignedVarLong(request.captureId());
-        request.from().write(output);
-        request.to().write(output);
-        DocumentWrite.writeList(output, request.writes());
+        request.write(output);
+      }
+      case UploadCapture(CaptureChunk chunk) -> {
+        output.writeByte(16);
+        chunk.write(output);
       }
       case Abort(String amendmentId) -> {
         output.writeByte(3);
@@ -148,12 +150,11 @@ public sealed interface Command {
   static Command read(ByteReader input) {
     int tag = input.readByte();
     return switch (tag) {
-      case 0 ->
-          new Amend(
+      case 0, 15 -> new Amend(
               new AmendmentBatch(
                   DocumentId.read(input),
                   input.readVarLong(),
-                  Codecs.readList(input, Command::readMember)));
+                  Codecs.readList(input, Command::readMember), tag == 0));
       case 1 -> {
         if (!(ChangePart.read(input) instanceof ChangePart.Chunk chunk)) {
           throw new IllegalArgumentException("an upload must name a chunk");
@@ -179,15 +180,9 @@ public sealed interface Command {
       case 13 ->
           new Transact(
               new TransactionRequest(
-                  input.readVarLong(), input.readVarLong(), DocumentWrite.readList(input)));
-      case 14 ->
-          new Capture(
-              new CaptureRequest(
-                  input.readString(),
-                  input.readSignedVarLong(),
-                  StreamPosition.read(input),
-                  StreamPosition.read(input),
-                  DocumentWrite.readList(input)));
+                  input.readVarLong(), input.readVarLong(), input.readBoolean(), DocumentWrite.readList(input)));
+      case 14 -> new Capture(CaptureRequest.read(input));
+      case 16 -> new UploadCapture(CaptureChunk.read(input));
       default -> throw new IllegalArgumentException("unknown command tag " + tag);
     };
   }

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.protocol;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
@@ -8,7 +9,6 @@ import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
-import io.docfed.commitlog.StreamPosition;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
@@ -33,6 +33,7 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
   private static final int BASELINE_TAG = 5;
   private static final int DEFINITION_CHANGE_TAG = 6;
   private static final int CAPTURE_TAG = 7;
+  private static final int BULK_CAPTURE_TAG = 8;
 
   /** What the commit did. */
   public sealed interface Body {
@@ -118,19 +119,44 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
 
   /** See {@link io.docfed.commitlog.Commit.Capture}. */
   public record Capture(
-      String sourceName, StreamPosition streamPosition, List<DocumentWrite> writes)
+      String sourceName, List<DocumentWrite> writes)
       implements DocumentChanges {
     @Override
     public Capture withWrites(List<DocumentWrite> selected) {
-      return new Capture(sourceName, streamPosition, selected);
+      return new Capture(sourceName, selected);
     }
 
     @Override
     public void write(ByteWriter output) {
       output.writeByte(CAPTURE_TAG);
       output.writeString(sourceName);
-      streamPosition.write(output);
       DocumentWrite.writeList(output, writes);
+    }
+  }
+
+  /**
+   * See {@link io.docfed.commitlog.Commit.BulkCapture}. Its rows are in the chunks of the import
+   * uploadId, each of which is a list of {@link DocumentWrite}s.
+   */
+  public record BulkCapture(String uploadId, String sourceName, Map<String, Long> chunkCountsByShard, IdRange idBounds)
+      implements Body {
+    @Override
+    public Set<String> getShardNames() {
+      return chunkCountsByShard.keySet();
+    }
+
+    @Override
+    public BulkCapture selectShard(String shardName) {
+      return new BulkCapture(uploadId, sourceName, Maps.filterKeys(chunkCountsByShard, shardName::equals), idBounds);
+    }
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(BULK_CAPTURE_TAG);
+      output.writeString(uploadId);
+      output.writeString(sourceName);
+      Codecs.writeMap(output, chunkCountsByShard, ByteWriter::writeVarLong);
+      idBounds.write(output);
     }
   }
 
@@ -278,7 +304,7 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
   }
 
   /** Reads what {@link Body#write} wrote, which must be the end of the input. */
-  static Body readBody(ByteReader input) {
+  public static Body readBody(ByteReader input) {
     int tag = input.readByte();
     return switch (tag) {
       case ONE_DOCUMENT_TAG ->
@@ -308,7 +334,9 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
           new DefinitionChange(input.readVarLong(), input.readByteArray());
       case CAPTURE_TAG ->
           new Capture(
-              input.readString(), StreamPosition.read(input), DocumentWrite.readList(input));
+              input.readString(), DocumentWrite.readList(input));
+      case BULK_CAPTURE_TAG ->
+          new BulkCapture(input.readString(), input.readString(), Codecs.readMap(input, ByteReader::readVarLong), IdRange.read(input));
       default -> throw new IllegalArgumentException("unknown commit tag " + tag);
     };
   }

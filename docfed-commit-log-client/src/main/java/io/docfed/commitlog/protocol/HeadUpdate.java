@@ -1,5 +1,6 @@
 package io.docfed.commitlog.protocol;
 
+import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
@@ -23,7 +24,7 @@ public record HeadUpdate(
     long metadataVersion,
     long definitionVersion,
     Map<String, Long> changedShards,
-    List<IdRange> changedIds) {
+    List<IdRange> changedIds, MirrorHeads mirrors) {
   void write(ByteWriter output) {
     output.writeBoolean(containsKnown);
     position.write(output);
@@ -32,7 +33,7 @@ public record HeadUpdate(
     output.writeVarLong(metadataVersion);
     output.writeVarLong(definitionVersion);
     Codecs.writeMap(output, changedShards, ByteWriter::writeVarLong);
-    Codecs.writeList(output, changedIds, IdRange::write);
+    Codecs.writeList(output, changedIds, IdRange::write); mirrors.write(output);
   }
 
   static HeadUpdate read(ByteReader input) {
@@ -44,6 +45,6 @@ public record HeadUpdate(
         input.readVarLong(),
         input.readVarLong(),
         Codecs.readMap(input, ByteReader::readVarLong),
-        Codecs.readList(input, IdRange::read));
+        Codecs.readList(input, IdRange::read), MirrorHeads.read(input));
   }
 }

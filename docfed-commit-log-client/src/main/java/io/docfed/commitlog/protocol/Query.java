@@ -1,6 +1,8 @@
 package io.docfed.commitlog.protocol;
 
-import io.docfed.commitlog.CaptureState;
+import io.docfed.commitlog.capture.MirrorCondition;
+import io.docfed.commitlog.capture.MirrorHead;
+import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
@@ -53,7 +55,9 @@ public sealed interface Query<R> {
       case 20 -> new DocumentVersions(IdList.read(input), input.readVarLong());
       case 16 -> new Commits(null, IdRange.read(input), LogPosition.read(input));
       case 22 -> new Definition(input.readVarLong());
-      case 23 -> new CaptureStateOf(input.readString());
+      case 23 -> new CaptureStates();
+      case 26 -> new MirrorHeadsAt(input.readVarLong());
+      case 27 -> new MirrorConditionAt(input.readString(), input.readVarLong());
       default -> throw new IllegalArgumentException("unknown query tag " + tag);
     };
   }
@@ -155,17 +159,46 @@ public sealed interface Query<R> {
     }
   }
 
-  /** The state of a live source's capture. */
-  record CaptureStateOf(String sourceName) implements Query<CaptureState> {
+  
+  /** The state of each live source's capture. */
+  record CaptureStates() implements Query<Map<String, CaptureState>> {
     @Override
     public void write(ByteWriter output) {
       output.writeByte(23);
-      output.writeString(sourceName);
     }
 
     @Override
-    public CaptureState readAnswer(ByteReader input) {
-      return CaptureState.read(input);
+    public Map<String, CaptureState> readAnswer(ByteReader input) {
+      return Codecs.readMap(input, CaptureState::read);
+    }
+  }
+
+  /** Each live source's mirror as of a snapshot. */
+  record MirrorHeadsAt(long snapshot) implements Query<Map<String, MirrorHead>> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(26);
+      output.writeVarLong(snapshot);
+    }
+
+    @Override
+    public Map<String, MirrorHead> readAnswer(ByteReader input) {
+      return Codecs.readMap(input, MirrorHead::read);
+    }
+  }
+
+  /** The condition that a commit has given a mirror. */
+  record MirrorConditionAt(String sourceName, long number) implements Query<MirrorCondition> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(27);
+      output.writeString(sourceName);
+      output.writeVarLong(number);
+    }
+
+    @Override
+    public MirrorCondition readAnswer(ByteReader input) {
+      return MirrorCondition.read(input);
     }
   }
 

@@ -1,11 +1,12 @@
 package io.docfed.commitlog.state;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import io.docfed.commitlog.CaptureState;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
@@ -157,12 +158,18 @@ public final class Archive {
   /** Returns the numbers of a document's newest limit amendments below beforeNumber. */
   public List<Long> listHistory(DocumentId id, long beforeNumber, int limit) {
     long lastNumber = Math.clamp(beforeNumber - 1, 0, state.position.number());
-    return scanNumbers(Table.DOCUMENT_COMMITS.createKey(id), 0, lastNumber, true, limit);
+    return Stream.concat(
+            scanNumbers(Table.DOCUMENT_COMMITS.createKey(id), 0, lastNumber, true, limit).stream(),
+            getCaptures().listBulkCommits(id).filter(number -> number <= lastNumber))
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .limit(limit)
+        .toList();
   }
 
   /** Returns the number of a document's last amendment up to snapshot, or 0. */
   public long findVersion(DocumentId id, long snapshot) {
-    long lastNumber = readNumber(Table.DOCUMENT_HEADS.createKey(id));
+    long lastNumber = Math.max(readNumber(Table.DOCUMENT_HEADS.createKey(id)), getCaptures().findMinSnapshot(id, true, ""));
     return lastNumber <= snapshot
         ? lastNumber
         : listHistory(id, snapshot + 1, 1).stream().findFirst().orElse(0L);
@@ -180,9 +187,8 @@ public final class Archive {
   }
 
   /** Returns the source's state as of this archive or a later one. */
-  public CaptureState readCaptureState(String sourceName) {
-    byte[] bytes = store.get(Table.CAPTURES.createKey(sourceName));
-    return bytes == null ? CaptureState.NONE : CaptureState.read(new ByteReader(bytes));
+  CaptureArchive getCaptures() {
+    return new CaptureArchive(store, this);
   }
 
   public byte @Nullable [] findChunk(ChangePart.Chunk chunk) {

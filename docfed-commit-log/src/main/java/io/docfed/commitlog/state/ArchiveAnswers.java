@@ -55,7 +55,7 @@ public final class ArchiveAnswers {
         state.getDefinitionVersion(),
         changedShards,
         archive.listChangedIds(
-            Math.max(known.number(), state.getPosition().number() - MAX_CHANGED_ID_COUNT)));
+            Math.max(known.number(), state.getPosition().number() - MAX_CHANGED_ID_COUNT)), archive.getCaptures().getHeads());
   }
 
   /** Writes what {@link Query#readAnswer} reads. */
@@ -77,13 +77,16 @@ public final class ArchiveAnswers {
               output);
       case Query.Definition(long version) ->
           writeRecordIfPresent(archive, archive.findDefinition(version), body -> body, output);
-      case Query.CaptureStateOf(String sourceName) ->
-          archive.readCaptureState(sourceName).write(output);
+      case Query.CaptureStates _ -> Codecs.writeMap(output, state.captures, (_, capture) -> capture.write(output));
+      case Query.MirrorHeadsAt(long snapshot) ->
+          Codecs.writeMap(output, archive.getCaptures().readHeads(snapshot), (_, head) -> head.write(output));
+      case Query.MirrorConditionAt(String sourceName, long number) ->
+          output.writeBytes(archive.getCaptures().readEncodedCondition(sourceName, number));
+      case Query.ChunkContent(ChangePart.Captured part) -> output.writeByteArray(archive.getCaptures().readChange(part));
       case Query.History(DocumentId id, long beforeNumber, int limit) -> {
         List<Long> numbers =
             archive.listHistory(id, beforeNumber, Math.min(limit, MAX_HISTORY_RECORDS));
-        IdRange range = IdRange.closed(id, id);
-        writeRecords(loadRecords(archive, numbers, body -> body.selectRange(range)), output);
+        writeRecords(loadRecords(archive, numbers, body -> archive.getCaptures().selectDocument(body, id)), output);
       }
       case Query.DocumentVersions(IdList ids, long snapshot) ->
           ids.forEach(id -> output.writeVarLong(archive.findVersion(id, snapshot)));

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.state;
 
+import io.docfed.commitlog.capture.CaptureState;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
@@ -31,6 +32,10 @@ public final class LogState {
   CommitGaps gaps = CommitGaps.NONE;
   LogIdentity identity = new LogIdentity(0, 0);
   Map<String, Long> lastCommitByShard = Map.of();
+  Map<String, CaptureState> captures = Map.of();
+
+  /** Whether {@link Table#BULK_CHANGES} may have an entry. */
+  boolean hasBulkChanges;
 
   /** Returns the Raft index of the last entry applied. */
   public long getAppliedIndex() {
@@ -93,7 +98,7 @@ public final class LogState {
     copy.retention = retention;
     copy.gaps = gaps;
     copy.identity = identity;
-    copy.lastCommitByShard = lastCommitByShard;
+    copy.lastCommitByShard = lastCommitByShard; copy.captures = captures; copy.hasBulkChanges = hasBulkChanges;
     return copy;
   }
 
@@ -145,6 +150,8 @@ public final class LogState {
             : Table.getFirstNumber(lastDefinition.getFirst());
     Archive archive = new Archive(store, state);
     state.lastCommitByShard = archive.readTable(Table.SHARD_HEADS, Longs::fromByteArray);
+    state.captures = archive.readTable(Table.CAPTURES, value -> CaptureState.read(new ByteReader(value)));
+    state.hasBulkChanges = !store.scanKeys(Table.BULK_CHANGES.getStartKey(), Table.BULK_CHANGES.getEndKey(), false, 1).isEmpty();
     return state;
   }
 }

@@ -32,8 +32,16 @@ enum Table {
   CONFLICT_BOUNDS('B'),
   /** Version of the cluster definition to commit number. */
   DEFINITIONS('n'),
-  /** Source name to its {@link io.docfed.commitlog.CaptureState}. */
+  /** Source name to its {@link io.docfed.commitlog.capture.CaptureState}. */
   CAPTURES('c'),
+  /** Document id to the last small capture that kept its header's existence. */
+  CAPTURE_HEADS('w'),
+  /** Document id and the id of a bulk capture's chunk, committed or not, to the kind of change. */
+  BULK_CHANGES('b'),
+  /** Source name and commit number to the mirror's head before that commit. */
+  SUPERSEDED_MIRROR_HEADS('r'),
+  /** Source name and commit number to the condition that the commit gave the mirror. */
+  MIRROR_CONDITIONS('o'),
   /** The id of an import, a baseline or a fence to its commit number. */
   IMPORTS('i'),
   /** Import id, shard name and index to a chunk of the import's documents. */

@@ -1,13 +1,13 @@
 package io.docfed.commitlog.state;
 
+import io.docfed.commitlog.capture.CaptureChunk;
+import io.docfed.commitlog.capture.CaptureRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
-import io.docfed.commitlog.CaptureRequest;
-import io.docfed.commitlog.CaptureState;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
@@ -65,7 +65,8 @@ final class Transition {
       case Command.AbandonImport(String importId) -> imports.abandonImport(importId);
       case Command.Amend(AmendmentBatch batch) -> commitTransactions(batch.listTransactions());
       case Command.Transact(TransactionRequest request) -> commitTransactions(List.of(request));
-      case Command.Capture(CaptureRequest request) -> commitCapture(request);
+      case Command.Capture(CaptureRequest request) -> new CaptureTransition(archive, state, imports, writes).commitCapture(request, this::appendCaptured);
+      case Command.UploadCapture(CaptureChunk chunk) -> new CaptureTransition(archive, state, imports, writes).storeChunk(chunk);
       case Command.ChangeDefinition request ->
           commitDefinition(request.change(), request.precondition());
       case Command.Upload upload -> storeChunk(upload);
@@ -81,6 +82,8 @@ final class Transition {
   private static String getImportId(Command command) {
     return switch (command) {
       case Command.UploadImport upload -> upload.id().importId();
+      case Command.UploadCapture upload -> upload.chunk().id().importId();
+      case Command.Capture(CaptureRequest request) when request.change() != null -> CaptureTransition.getUploadId(request.change().body());
       case Command.CommitBulkChange request -> request.change().id();
       default -> "";
     };
@@ -143,7 +146,8 @@ final class Transition {
     for (DocumentWrite write : changes.writes()) {
       DocumentId id = write.documentId();
       put(Table.appendNumber(Table.DOCUMENT_COMMITS.createKey(id), number), EMPTY);
-      putNumber(Table.DOCUMENT_HEADS.createKey(id), number);
+      boolean isCapturedUpdate = changes instanceof CommitRecord.Capture && write.info().kind() == AmendmentInfo.Kind.UPDATE;
+      putNumber((isCapturedUpdate ? Table.CAPTURE_HEADS : Table.DOCUMENT_HEADS).createKey(id), number);
       if (write.info().kind() == AmendmentInfo.Kind.CREATE) {
         state.lastCreate = number;
       }
@@ -178,34 +182,25 @@ final class Transition {
     long readSnapshot = request.readSnapshot();
     return readSnapshot >= state.getHorizon()
         && readSnapshot <= state.position.number()
-        && request.writes().stream().allMatch(write -> readSnapshot >= findMinSnapshot(write))
+        && request.writes().stream().allMatch(write -> readSnapshot >= findMinSnapshot(write, request.checksVersion()))
         && hasAllChunks(request.writes());
   }
 
   /** Returns the last commit that the write must have seen. */
-  private long findMinSnapshot(DocumentWrite write) {
-    return Math.max(
+  private long findMinSnapshot(DocumentWrite write, boolean checksVersion) {
+    DocumentId id = write.documentId();
+    return Longs.max(
         state.conflictBounds.getMinSnapshot(write),
-        archive.readNumber(Table.DOCUMENT_HEADS.createKey(write.documentId())));
+        archive.readNumber(Table.DOCUMENT_HEADS.createKey(id)),
+        archive.getCaptures().findMinSnapshot(id, checksVersion || write.info().kind() != AmendmentInfo.Kind.UPDATE, ""));
   }
 
-  private Decision commitCapture(CaptureRequest request) {
-    CaptureState current = archive.readCaptureState(request.sourceName());
-    if (current.captureId() == request.captureId() && current.position().equals(request.to())) {
-      return new Decision.Duplicate(0, current.lastCommit());
-    }
-    if (!current.position().equals(request.from()) || !hasAllChunks(request.writes())) {
-      return new Decision.Conflict();
-    }
-    long lastCommit =
-        request.writes().isEmpty()
-            ? current.lastCommit()
-            : appendChanges(
-                new CommitRecord.Capture(request.sourceName(), request.to(), request.writes()));
-    put(
-        Table.CAPTURES.createKey(request.sourceName()),
-        Codecs.encode(new CaptureState(request.to(), request.captureId(), lastCommit)::write));
-    return new Decision.Accepted(lastCommit);
+  private long appendCaptured(CommitRecord.Body body) {
+    return switch (body) {
+      case CommitRecord.Capture capture -> appendChanges(capture);
+      case CommitRecord.Import load -> appendBulkChange(load);
+      default -> appendRecord(body);
+    };
   }
 
   private Decision commitDefinition(

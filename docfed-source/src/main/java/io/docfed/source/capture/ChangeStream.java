@@ -36,13 +36,8 @@ public interface ChangeStream extends AutoCloseable {
    */
   boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer);
 
-  /**
-   * Reads the current rows of some documents in one fragment.
-   *
-   * @param itemKey restricts the rows to those with this key, unless it is null
-   */
-  void readRows(
-      int fragmentIndex, IdList ids, @Nullable Object itemKey, BiConsumer<RowKey, CapturedRow> consumer);
+  /** Reads the current rows of some documents in one fragment. */
+  void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer);
 
   /**
    * Verifies that the database still serves this stream, and returns the size of the change log

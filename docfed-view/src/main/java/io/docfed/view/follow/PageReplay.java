@@ -59,6 +59,7 @@ final class PageReplay {
     for (Commit commit : page.commits()) {
       switch (commit) {
         case Commit.Import imported -> discardSlices(receivers, imported.idBounds(), commit);
+        case Commit.BulkCapture capture -> discardSlices(receivers, capture.idBounds(), commit);
         case Commit.Baseline baseline -> discardSlices(receivers, baseline.idBounds(), commit);
         case Commit.DocumentChanges changes ->
             changes

@@ -1,5 +1,6 @@
 package io.docfed.source.node.apply;
 
+import io.docfed.model.id.IdRange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -124,7 +125,7 @@ public final class PendingCommits implements AutoCloseable {
     }
     List<DocumentChange> changes = new ArrayList<>();
     for (Commit commit : commits) {
-      if (commit instanceof Commit.Import imported && imported.idBounds().contains(id)) {
+      if (commit.findUnlistedIds() instanceof IdRange unlisted && unlisted.contains(id)) {
         return null;
       }
       for (Commit.Amendment amendment : commit.amendments()) {
@@ -175,7 +176,7 @@ public final class PendingCommits implements AutoCloseable {
       if (commit.getNumber() > Math.min(snapshot, lastCommit)) {
         break;
       }
-      if (commit instanceof Commit.Import imported && ids.overlapsRange(imported.idBounds())) {
+      if (commit.findUnlistedIds() instanceof IdRange unlisted && ids.overlapsRange(unlisted)) {
         return null;
       }
       for (Commit.Amendment amendment : commit.amendments()) {

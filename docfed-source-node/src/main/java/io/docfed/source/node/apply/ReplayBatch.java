@@ -52,6 +52,9 @@ public record ReplayBatch(
 
   /** Returns null unless the commit has exactly one inline change for each document. */
   private static @Nullable List<DocumentChange> decodeSmallCommit(Commit.DocumentChanges commit) {
+    if (commit instanceof Commit.BulkCapture) {
+      return null;
+    }
     List<DocumentChange> decoded = new ArrayList<>();
     for (Commit.Amendment amendment : commit.amendments()) {
       Iterator<ShardChange> changes = amendment.changes().iterator();
@@ -87,8 +90,7 @@ public record ReplayBatch(
       return;
     }
     if (changesByNumber.isEmpty()) {
-      Iterable<ShardChange> changes =
-          Iterables.concat(Iterables.transform(last.amendments(), Commit.Amendment::changes));
+      Iterable<ShardChange> changes = last instanceof Commit.BulkCapture capture ? capture.changes() : Iterables.concat(Iterables.transform(last.amendments(), Commit.Amendment::changes));
       data.versions.apply(
           last.getNumber(), Iterables.transform(changes, ShardChange::change), update);
     } else {

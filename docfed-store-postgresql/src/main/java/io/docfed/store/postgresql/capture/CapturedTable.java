@@ -120,10 +120,8 @@ final class CapturedTable {
         qualifiedName);
   }
 
-  Sql matchRows(IdList ids, @Nullable Object itemKey) {
-    return Sql.and(
-        table.matchIds("t", ids),
-        itemKey == null ? Sql.TRUE : table.listKeyColumns().getLast().matchAny("t", List.of(itemKey)));
+  Sql matchIds(IdList ids) {
+    return table.matchIds("t", ids);
   }
 
   /** Reads only the key columns of the row. */

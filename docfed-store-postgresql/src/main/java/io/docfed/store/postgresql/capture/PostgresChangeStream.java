@@ -144,10 +144,10 @@ final class PostgresChangeStream implements ChangeStream {
   }
 
   @Override
-  public void readRows(int fragmentIndex, IdList ids, @Nullable Object itemKey, BiConsumer<RowKey, CapturedRow> consumer) {
+  public void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer) {
     CapturedTable table =
         start.tables().stream().filter(candidate -> candidate.getFragmentIndex() == fragmentIndex).findFirst().orElseThrow();
-    Sql query = Sql.of("{} WHERE {}", table.selectRows(), table.matchRows(ids, itemKey));
+    Sql query = Sql.of("{} WHERE {}", table.selectRows(), table.matchIds(ids));
     control.call(
         connection -> {
           // The driver fetches a result in parts only within a transaction.

@@ -1,0 +1,65 @@
+package io.docfed.capture;
+
+import io.docfed.source.capture.ChangeStream;
+import java.time.Duration;
+import java.util.HexFormat;
+import io.docfed.commitlog.capture.LeaderTime;
+import com.google.common.primitives.Longs;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.TreeMap;
+
+/** The barriers of one session. A token is the session's random prefix and a growing number. */
+final class Barriers {
+  private static final Duration INTERVAL = Duration.ofMillis(250);
+
+  private final CaptureEnvironment environment;
+  private final ChangeStream stream;
+  private final String prefix = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + "/";
+
+  /** For each barrier that has not arrived, the time before it was emitted. */
+  private final NavigableMap<Long, LeaderTime> timesByNumber = new TreeMap<>();
+
+  private long lastNumber;
+  private long requiredNumber;
+  private long lastEmissionNanos;
+
+  Barriers(CaptureEnvironment environment, ChangeStream stream) {
+    this.environment = environment;
+    this.stream = stream;
+  }
+
+  void emitIfDue() {
+    if (lastNumber == 0 || environment.clock().getAsLong() - lastEmissionNanos >= INTERVAL.toNanos()) {
+      emitBarrier();
+    }
+  }
+
+  /** Keeps the batch open until it has every transaction that an earlier read has seen. */
+  void requireBarrier() {
+    emitBarrier();
+    requiredNumber = lastNumber;
+  }
+
+  private void emitBarrier() {
+    lastEmissionNanos = environment.clock().getAsLong();
+    timesByNumber.put(++lastNumber, environment.log().readHead(environment.lifetime()).mirrors().time());
+    stream.emitBarrier(prefix + lastNumber);
+  }
+
+  boolean isAwaitingRequiredBarrier() {
+    return timesByNumber.containsKey(requiredNumber);
+  }
+
+  /** Returns the time as of which the stream is complete, or null for another session's barrier. */
+  @Nullable LeaderTime receiveBarrier(String token) {
+    Long number = token.startsWith(prefix) ? Longs.tryParse(token.substring(prefix.length())) : null;
+    if (number == null) {
+      return null;
+    }
+    LeaderTime time = timesByNumber.get(number);
+    timesByNumber.headMap(number, true).clear();
+    return time;
+  }
+}

@@ -1,0 +1,132 @@
+package io.docfed.capture;
+
+import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.capture.CaptureChunk;
+import io.docfed.commitlog.capture.CaptureRequest;
+import io.docfed.commitlog.capture.CaptureState;
+import io.docfed.commitlog.capture.CaptureStatus;
+import io.docfed.capture.mirror.CaptureWriter;
+import io.docfed.commitlog.Decision;
+import io.docfed.model.DocfedException;
+import java.time.Duration;
+import io.docfed.model.ErrorCode;
+import io.docfed.commitlog.ImportChunkId;
+import io.docfed.commitlog.capture.LeaderTime;
+import java.util.List;
+import io.docfed.commitlog.capture.MirrorCondition;
+import io.docfed.commitlog.capture.MirrorHead;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * One holder's chain of compare-and-sets on a source's state in the log. Once a request is rejected
+ * or its outcome unknown, every later one fails. Thread-safe.
+ */
+final class CaptureLease {
+  static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
+  private final CaptureEnvironment environment;
+  private final long holderId = ThreadLocalRandom.current().nextLong();
+  private final MirrorHead initialHead;
+private final long definitionVersion;
+  private long sequence;
+  private Checkpoint checkpoint;
+  private LeaderTime freshAsOf;
+  private long lastRequestNanos;
+  private boolean isLost;
+  private volatile CaptureStatus status;
+
+  private CaptureLease(CaptureEnvironment environment, CaptureState state, CaptureStatus status) {
+    this.environment = environment;
+    this.status = status;
+    initialHead = state.head(); definitionVersion = environment.log().readHead(environment.lifetime()).definitionVersion();
+    sequence = state.sequence();
+    checkpoint = Checkpoint.decode(state.checkpoint());
+    freshAsOf = state.head().freshAsOf();
+  }
+
+  /** Takes the lease, or throws if the state is outdated. */
+  static CaptureLease acquire(CaptureEnvironment environment, CaptureState state, CaptureStatus status) {
+    CaptureLease lease = new CaptureLease(environment, state, status);
+    lease.renew();
+    return lease;
+  }
+
+  MirrorCondition readInitialCondition() {
+    return environment.log().getCaptureLog().readCondition(environment.source().name(), initialHead, environment.lifetime());
+  }
+
+  synchronized Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  CaptureStatus getStatus() {
+    return status;
+  }
+
+  /** The next request reports the phase. */
+  void setPhase(CaptureStatus.Phase phase, String detail) {
+    status = new CaptureStatus(status.nodeName(), phase, detail, status.retainedBytes());
+  }
+
+  void setRetainedBytes(long byteCount) {
+    status = new CaptureStatus(status.nodeName(), status.phase(), status.detail(), Math.max(0, byteCount));
+  }
+
+  synchronized void renewIfDue() {
+    if (isLost || environment.clock().getAsLong() - lastRequestNanos >= RENEWAL_INTERVAL.toNanos()) {
+      renew();
+    }
+  }
+
+  synchronized void renew() {
+    commit(checkpoint, null, null);
+  }
+
+  /**
+   * Advances the checkpoint, and commits the change with it.
+   *
+   * @param newFreshAsOf null if the mirror is known to be no fresher than before
+   * @throws CaptureWriter.ConflictException if the lease is still held, and nothing was committed
+   */
+  synchronized void commit(Checkpoint next, @Nullable LeaderTime newFreshAsOf, CaptureRequest.@Nullable Change change) {
+    checkDecision(isLost ? new Decision.Aborted(0) : new Decision.Accepted(0));
+    CaptureRequest request =
+        new CaptureRequest(
+            environment.source().name(),
+            sequence,
+            ThreadLocalRandom.current().nextLong(),
+            holderId, definitionVersion, next.encode(),
+            status,
+            Objects.requireNonNullElse(newFreshAsOf, freshAsOf),
+            change);
+    lastRequestNanos = environment.clock().getAsLong();
+    isLost = true;
+    Decision decision = environment.log().getCaptureLog().commitCapture(request, environment.lifetime());
+    isLost = decision instanceof Decision.Aborted;
+    checkDecision(decision);
+    sequence++;
+    checkpoint = next;
+    freshAsOf = request.freshAsOf();
+  }
+
+  synchronized boolean isLost() {
+    return isLost;
+  }
+
+  /** See {@link CaptureWriter.Uploader}. */
+  void uploadChunk(ImportChunkId id, long checkedSnapshot, List<DocumentWrite> writes) {
+    CaptureChunk chunk = new CaptureChunk(environment.source().name(), holderId, id, checkedSnapshot, writes);
+    checkDecision(environment.log().getCaptureLog().uploadChunk(chunk, environment.lifetime()));
+  }
+
+  private void checkDecision(Decision decision) {
+    if (decision instanceof Decision.Conflict) {
+      throw new CaptureWriter.ConflictException();
+    }
+    if (decision instanceof Decision.Aborted) {
+      throw new DocfedException(ErrorCode.VERSION_CONFLICT, "the capture lease of " + environment.source() + " has ended");
+    }
+  }
+}

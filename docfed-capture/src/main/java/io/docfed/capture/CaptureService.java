@@ -1,0 +1,154 @@
+package io.docfed.capture;
+
+import io.docfed.commitlog.capture.CaptureState;
+import io.docfed.commitlog.capture.CaptureStatus;
+import io.docfed.source.capture.ContinuityException;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import com.google.common.util.concurrent.Uninterruptibles;
+
+/**
+ * Runs capture of one source on one of its nodes. The node whose lease the log records follows the
+ * database, and the others stand by. Correctness does not depend on the lease's timing.
+ */
+public final class CaptureService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CaptureService.class);
+  private static final Duration LEASE_TIMEOUT = CaptureLease.RENEWAL_INTERVAL.multipliedBy(3);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** After this many failures in a row, a node lets another replica try. */
+  private static final int FAILURES_PER_LEASE = 10;
+
+  private final CaptureEnvironment environment;
+  private final String nodeName;
+  private final boolean hasStandby;
+  private final Thread captureThread;
+  private final Thread renewalThread;
+  private volatile @Nullable CaptureLease lease;
+  private CaptureStatus status;
+  private @Nullable String resynchronizationReason;
+  private int failureCount;
+
+  private CaptureService(CaptureEnvironment environment, String nodeName, boolean hasStandby) {
+    this.environment = environment;
+    this.nodeName = nodeName;
+    this.hasStandby = hasStandby;
+    status = new CaptureStatus(nodeName, CaptureStatus.Phase.CONNECTING, "", 0);
+    captureThread = Thread.ofPlatform().daemon().name("capture").unstarted(this::runSessions);
+    renewalThread = Thread.ofPlatform().daemon().name("capture-lease").unstarted(this::renewLeases);
+  }
+
+  /** Starts the service, which cancels the environment's lifetime when it is closed. */
+  public static CaptureService start(CaptureEnvironment environment, String nodeName, boolean hasStandby) {
+    CaptureService service = new CaptureService(environment, nodeName, hasStandby);
+    service.captureThread.start();
+    service.renewalThread.start();
+    return service;
+  }
+
+  private void runSessions() {
+    while (!environment.lifetime().isExpired()) {
+      try {
+        CaptureLease acquired = CaptureLease.acquire(environment, awaitFreeLease(), status);
+        lease = acquired;
+        runSession(acquired);
+      } catch (ContinuityException e) {
+        LOG.warn("Source {} needs a resynchronization: {}", environment.source(), e.getMessage());
+        resynchronizationReason = String.valueOf(e.getMessage());
+        pause(failureCount++ == 0 ? Duration.ZERO : RETRY_DELAY);
+      } catch (RuntimeException e) {
+        recordFailure(e);
+      }
+    }
+  }
+
+  private void runSession(CaptureLease acquired) {
+    try (CaptureSession session = new CaptureSession(environment, acquired, resynchronizationReason)) {
+      while (!environment.lifetime().isExpired()) {
+        session.runStep();
+        if (acquired.getStatus().phase() == CaptureStatus.Phase.STREAMING && session.isPositionLogged()) {
+          resynchronizationReason = null;
+          failureCount = 0;
+          status = acquired.getStatus();
+        }
+      }
+    }
+  }
+
+  private void recordFailure(RuntimeException failure) {
+    if (environment.lifetime().isExpired()) {
+      return;
+    }
+    String detail = failure instanceof DocfedException ? String.valueOf(failure.getMessage()) : failure.toString();
+    if (!detail.equals(status.detail())) {
+      LOG.warn("Capture of {} has stopped: {}", environment.source(), detail, failure instanceof DocfedException ? null : failure);
+    }
+    status = new CaptureStatus(nodeName, CaptureStatus.Phase.CONNECTING, detail, status.retainedBytes());
+    CaptureLease current = lease;
+    if (current != null) {
+      current.setPhase(status.phase(), detail);
+    }
+    if (++failureCount % FAILURES_PER_LEASE == 0 && hasStandby) {
+      lease = null;
+      pause(LEASE_TIMEOUT.plus(CaptureLease.RENEWAL_INTERVAL));
+    }
+    pause(RETRY_DELAY);
+  }
+
+  /** Returns the state once this node was its last holder, or it has not changed for a timeout. */
+  private CaptureState awaitFreeLease() {
+    lease = null;
+    long sequence = -1;
+    Deadline expiry = Deadline.createUnlimited();
+    while (true) {
+      CaptureState state =
+          environment.log().getCaptureLog().readStates(environment.lifetime()).getOrDefault(environment.source().name(), CaptureState.INITIAL);
+      if (state.sequence() == 0 || state.status().nodeName().equals(nodeName) || (state.sequence() == sequence && expiry.isExpired())) {
+        return state;
+      }
+      if (state.sequence() != sequence) {
+        sequence = state.sequence();
+        expiry = Deadline.after(LEASE_TIMEOUT);
+        // The holder may have resynchronized.
+        resynchronizationReason = null;
+      }
+      pause(RETRY_DELAY);
+    }
+  }
+
+  /** A session may block for long, as while its slot waits for the owner's transactions. */
+  private void renewLeases() {
+    while (!environment.lifetime().isExpired()) {
+      CaptureLease current = lease;
+      try {
+        if (current != null) {
+          current.renewIfDue();
+        }
+      } catch (DocfedException e) {
+        LOG.debug("Cannot renew the capture lease of {}: {}", environment.source(), e.getMessage());
+      }
+      pause(CaptureLease.RENEWAL_INTERVAL.dividedBy(4));
+    }
+  }
+
+  private void pause(Duration duration) {
+    if (!environment.lifetime().isExpired()) {
+      LockSupport.parkNanos(duration.toNanos());
+    }
+  }
+
+  @Override
+  public void close() {
+    environment.lifetime().cancel();
+    for (Thread thread : List.of(captureThread, renewalThread)) {
+      LockSupport.unpark(thread);
+      Uninterruptibles.joinUninterruptibly(thread);
+    }
+  }
+}

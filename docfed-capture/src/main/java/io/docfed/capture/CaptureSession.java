@@ -1,0 +1,341 @@
+package io.docfed.capture;
+
+import io.docfed.capture.batch.Batch;
+import io.docfed.capture.mirror.BatchComparison;
+import io.docfed.commitlog.capture.CaptureRequest;
+import io.docfed.commitlog.capture.CaptureStatus;
+import io.docfed.capture.mirror.CaptureWriter;
+import io.docfed.source.capture.ChangeEvent;
+import io.docfed.capture.mirror.ChangeSink;
+import io.docfed.source.capture.ChangeStream;
+import java.util.stream.Collectors;
+import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.source.capture.ContinuityException;
+import io.docfed.model.DocfedException;
+import io.docfed.model.id.DocumentId;
+import java.time.Duration;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.commitlog.capture.InvalidRow;
+import com.google.common.collect.Iterators;
+import io.docfed.commitlog.capture.LeaderTime;
+import com.google.common.collect.Lists;
+import io.docfed.capture.mirror.LoadWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.docfed.commitlog.capture.MirrorCondition;
+import io.docfed.capture.mirror.MirrorReader;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import io.docfed.model.catalog.Shard;
+import java.util.concurrent.TimeUnit;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * Follows one stream under one lease. It starts no thread and reads no clock of its own, so a
+ * simulation can run it step by step. It ends with the first exception.
+ */
+final class CaptureSession implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CaptureSession.class);
+  private static final long COMMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_EVENTS_PER_STEP = 20_000;
+  private static final int IDS_PER_REREAD = 1024;
+
+  private final CaptureEnvironment environment;
+  private final CaptureLease lease;
+  private final ChangeStream stream;
+  private final Barriers barriers;
+  private final boolean hasOtherPartitions;
+  private BatchComparison.State state;
+  private Batch batch;
+
+  /** Whether the log has a position of this stream. Until then, nothing depends on its slot. */
+  private boolean isPositionLogged;
+
+  private boolean isScanning;
+  private boolean isInTransaction;
+  private byte[] position;
+
+  /** The time of the newest barrier in the batch. */
+  private @Nullable LeaderTime freshAsOf;
+
+  private IdList knownSharedIds = IdList.EMPTY;
+  private long nextCommitNanos;
+  private long nextStatusNanos;
+
+  /**
+   * Opens the stream.
+   *
+   * @param resynchronizationReason null to continue at the log's position, if it has one
+   */
+  CaptureSession(CaptureEnvironment environment, CaptureLease lease, @Nullable String resynchronizationReason) {
+    this.environment = environment;
+    this.lease = lease;
+    hasOtherPartitions = !environment.listOtherPartitions().isEmpty();
+    Checkpoint checkpoint = lease.getCheckpoint();
+    position = checkpoint.position();
+    state = new BatchComparison.State(lease.readInitialCondition(), checkpoint.hasHiddenItems());
+    isPositionLogged = position.length > 0 && resynchronizationReason == null;
+    isScanning = !isPositionLogged;
+    if (isScanning) {
+      lease.setPhase(
+          isFirstLoad() ? CaptureStatus.Phase.LOADING : CaptureStatus.Phase.RESYNCHRONIZING,
+          Objects.requireNonNullElse(resynchronizationReason, lease.getStatus().detail()));
+    }
+    stream =
+        isPositionLogged
+            ? environment.database().resumeStream(checkpoint.clusterId(), position, environment.lifetime())
+            : environment.database().createStream(checkpoint.clusterId(), environment.lifetime());
+    if (isScanning) {
+      lease.setPhase(lease.getStatus().phase(), Objects.requireNonNullElse(resynchronizationReason, ""));
+    }
+    barriers = new Barriers(environment, stream);
+    batch = new Batch(environment.limits().batch(), isScanning);
+    nextCommitNanos = environment.clock().getAsLong();
+    nextStatusNanos = nextCommitNanos + STATUS_INTERVAL_NANOS;
+  }
+
+  private boolean isFirstLoad() {
+    return lease.getCheckpoint().position().length == 0;
+  }
+
+  /** Returns whether the log continues from this session's stream. */
+  boolean isPositionLogged() {
+    return isPositionLogged;
+  }
+
+  /** Reads some rows or events, and commits the batch if that is due. */
+  void runStep() {
+    barriers.emitIfDue();
+    if (getNanosUntil(nextStatusNanos) <= 0) {
+      lease.setRetainedBytes(stream.checkRetainedBytes());
+      nextStatusNanos = environment.clock().getAsLong() + STATUS_INTERVAL_NANOS;
+      if (isPositionLogged && !isInTransaction) {
+        retrySharedIds();
+      }
+    }
+    if (isScanning && !stream.scanNextRange(batch::addScannedRow)) {
+      isScanning = false;
+      barriers.requireBarrier();
+    }
+    receiveEvents();
+    if (isCommittable() && getNanosUntil(nextCommitNanos) <= 0) {
+      commitBatch();
+    }
+  }
+
+  private long getNanosUntil(long nanos) {
+    return nanos - environment.clock().getAsLong();
+  }
+
+  private boolean isCommittable() {
+    return !isScanning
+        && !isInTransaction
+        && !barriers.isAwaitingRequiredBarrier()
+        && (freshAsOf != null || !batch.isEmpty());
+  }
+
+  private void receiveEvents() {
+    long waitNanos = isScanning ? 0 : isCommittable() ? getNanosUntil(nextCommitNanos) : MAX_POLL_NANOS;
+    Duration timeout = Duration.ofNanos(Math.clamp(waitNanos, 0, MAX_POLL_NANOS));
+    for (int eventCount = 1; ; eventCount++) {
+      ChangeEvent event = stream.pollEvent(eventCount == 1 ? timeout : Duration.ZERO);
+      if (event == null) {
+        return;
+      }
+      applyEvent(event);
+      boolean isFull = batch.getByteCount() >= environment.limits().batchBytes() || eventCount >= MAX_EVENTS_PER_STEP / 2;
+      if (eventCount == MAX_EVENTS_PER_STEP || (isFull && isCommittable())) {
+        return;
+      }
+    }
+  }
+
+  private void applyEvent(ChangeEvent event) {
+    isInTransaction = !(event instanceof ChangeEvent.Commit);
+    switch (event) {
+      case ChangeEvent.Upsert upsert -> batch.upsertRow(upsert.key(), upsert.row());
+      case ChangeEvent.Delete delete -> batch.deleteRow(delete.key());
+      case ChangeEvent.Truncate truncate -> batch.truncateFragment(truncate.fragmentIndex());
+      case ChangeEvent.Barrier barrier -> {
+        LeaderTime time = barriers.receiveBarrier(barrier.token());
+        freshAsOf = time == null ? freshAsOf : time;
+      }
+      case ChangeEvent.Commit commit -> {
+        position = commit.position();
+        if (!isPositionLogged) {
+          // Otherwise a long scan would lose its slot.
+          stream.acknowledge(position);
+        }
+      }
+    }
+  }
+
+  private void commitBatch() {
+    boolean isFull = batch.getByteCount() >= environment.limits().batchBytes();
+    nextCommitNanos = environment.clock().getAsLong() + (isFull ? 0 : COMMIT_INTERVAL_NANOS);
+    stream.verifyContinuity();
+    IdList incompleteIds;
+    try {
+      incompleteIds = compareAndCommit();
+    } catch (CaptureWriter.ConflictException _) {
+      return;
+    } catch (DocfedException e) {
+      postponeCommit(e);
+      return;
+    }
+    if (!incompleteIds.isEmpty()) {
+      rereadDocuments(incompleteIds);
+      nextCommitNanos = environment.clock().getAsLong();
+      return;
+    }
+    isPositionLogged = true;
+    stream.acknowledge(position);
+    batch.close();
+    batch = new Batch(environment.limits().batch(), false);
+    freshAsOf = null;
+    knownSharedIds = IdList.EMPTY;
+    MirrorCondition condition = state.condition();
+    if (condition.hasUnlistedRows() && condition.invalidRows().size() <= MirrorCondition.MAX_INVALID_ROWS / 2) {
+      throw new ContinuityException("there were too many invalid rows to list, and most of the listed ones have changed");
+    }
+  }
+
+  /** Keeps the batch, which may hold a long scan, while a mirror's nodes are unreachable. */
+  private void postponeCommit(DocfedException failure) {
+    if (failure.getCode() != ErrorCode.SOURCE_UNREACHABLE && failure.getCode() != ErrorCode.TIMEOUT) {
+      throw failure;
+    }
+    if (lease.isLost() || environment.lifetime().isExpired()) {
+      throw failure;
+    }
+    if (!lease.getStatus().detail().equals(failure.getMessage())) {
+      LOG.warn("Capture of {} waits: {}", environment.source(), failure.getMessage());
+      lease.setPhase(lease.getStatus().phase(), failure.getMessage());
+    }
+    nextCommitNanos = environment.clock().getAsLong() + RETRY_DELAY_NANOS;
+  }
+
+  /** Returns the documents that the batch lacks rows of. If there are none, it has been committed. */
+  private IdList compareAndCommit() {
+    boolean isFirstLoad = isFirstLoad();
+    if (batch.isEmpty() && state.condition().isAvailable()) {
+      lease.setPhase(CaptureStatus.Phase.STREAMING, "");
+      lease.commit(createCheckpoint(state), freshAsOf, null);
+      return IdList.EMPTY;
+    }
+    MirrorReader mirror = new MirrorReader(environment);
+    if (!isFirstLoad && !state.condition().isAvailable()) {
+      withholdSharedIds(mirror);
+    }
+    ChangeSink sink =
+        isFirstLoad
+            ? new LoadWriter(environment)
+            : new CaptureWriter(
+                environment,
+                lease::uploadChunk,
+                batch.isFullScan() ? "resynchronized with its database; earlier changes may be missing" : "changed in its database");
+    boolean isCommitted = false;
+    try {
+      BatchComparison.Result result =
+          new BatchComparison(environment.source(), batch, mirror, sink, state, hasOtherPartitions && !isFirstLoad, knownSharedIds)
+              .compareRows();
+      if (result.incompleteIds().isEmpty()) {
+        commitResult(result, sink.finish(), !isFirstLoad || !hasOtherPartitions);
+        isCommitted = true;
+      }
+      return result.incompleteIds();
+    } finally {
+      sink.close(isCommitted);
+    }
+  }
+
+  private void commitResult(BatchComparison.Result result, CommitRecord.@Nullable Body body, boolean isAvailable) {
+    MirrorCondition condition = result.state().condition().withAvailability(isAvailable);
+    boolean changesCondition = isFirstLoad() || !condition.equals(state.condition());
+    BatchComparison.State next = new BatchComparison.State(condition, result.state().hasHiddenItems());
+    CaptureRequest.Change change =
+        body == null && !changesCondition
+            ? null
+            : new CaptureRequest.Change(
+                Objects.requireNonNullElseGet(body, this::createFence), result.checkedSnapshot(), changesCondition ? condition : null);
+    lease.setPhase(isAvailable ? CaptureStatus.Phase.STREAMING : CaptureStatus.Phase.LOADING, "");
+    lease.commit(createCheckpoint(next), freshAsOf, change);
+    if (changesCondition) {
+      logNewInvalidRows(condition);
+    }
+    state = next;
+  }
+
+  private Checkpoint createCheckpoint(BatchComparison.State next) {
+    return new Checkpoint(lease.getCheckpoint().clusterId(), position, next.hasHiddenItems());
+  }
+
+  /** A new condition needs a commit number of its own. */
+  private CommitRecord.Body createFence() {
+    return new CommitRecord.Fence(
+        "",
+        environment.federation().getShards(environment.source()).stream().map(Shard::getName).collect(Collectors.toSet()),
+        IdRange.empty(environment.federation().getSchema().identityType()));
+  }
+
+  private void logNewInvalidRows(MirrorCondition condition) {
+    for (InvalidRow row : Sets.difference(Set.copyOf(condition.invalidRows()), Set.copyOf(state.condition().invalidRows()))) {
+      LOG.warn("Document {} has an invalid row: {}", Objects.requireNonNullElse(row.key().id(), row.key().unmappedText()), row.problem());
+    }
+  }
+
+  /**
+   * Compares the ids of a first load with the other partitions. Those have seen the load since its
+   * commit, so no further id can become shared.
+   */
+  private void withholdSharedIds(MirrorReader mirror) {
+    knownSharedIds = IdList.unionAll(Lists.newArrayList(Iterators.transform(mirror.listIdPages(), mirror::findSharedIds)));
+    for (DocumentId id : knownSharedIds) {
+      batch.touchHeader(id, environment.source().views().getFirst().fields());
+    }
+  }
+
+  /** Admits the withheld headers whose ids the other partitions have given up. */
+  private void retrySharedIds() {
+    IdList ids =
+        IdList.copyOf(
+            state.condition().invalidRows().stream().filter(InvalidRow::hasSharedId).map(row -> requireNonNull(row.key().id())).toList());
+    if (ids.isEmpty()) {
+      return;
+    }
+    try {
+      ids = ids.subtract(new MirrorReader(environment).findSharedIds(ids));
+    } catch (DocfedException e) {
+      LOG.debug("Cannot compare the withheld ids of {}: {}", environment.source(), e.getMessage());
+      return;
+    }
+    if (!ids.isEmpty()) {
+      stream.verifyContinuity();
+      rereadDocuments(ids);
+    }
+  }
+
+  /** The reads must see all transactions of the batch, or they would overwrite newer values. */
+  private void rereadDocuments(IdList ids) {
+    for (IdList part : ids.partition(IDS_PER_REREAD)) {
+      for (FragmentView view : environment.source().views()) {
+        stream.readRows(view.fragment().index(), part, batch::addRereadRow);
+      }
+    }
+    barriers.requireBarrier();
+  }
+
+  @Override
+  public void close() {
+    stream.close();
+    batch.close();
+  }
+}

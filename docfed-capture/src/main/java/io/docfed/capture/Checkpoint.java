@@ -1,0 +1,34 @@
+package io.docfed.capture;
+
+import io.docfed.capture.mirror.BatchComparison;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
+import io.docfed.source.capture.OwnerDatabase;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Where capture continues. Its encoding is a stored format.
+ *
+ * @param clusterId see {@link OwnerDatabase#createStream}
+ * @param position that of the last captured transaction, or empty before the first load
+ * @param hasHiddenItems see {@link BatchComparison.State}
+ */
+record Checkpoint(long clusterId, byte[] position, boolean hasHiddenItems) {
+  byte[] encode() {
+    return Codecs.encode(
+        output -> {
+          output.writeSignedVarLong(clusterId);
+          output.writeByteArray(position);
+          output.writeBoolean(hasHiddenItems);
+        });
+  }
+
+  /** Returns the checkpoint of a new source for empty bytes. */
+  static Checkpoint decode(byte[] encoded) {
+    if (encoded.length == 0) {
+      return new Checkpoint(ThreadLocalRandom.current().nextLong(), new byte[0], false);
+    }
+    ByteReader input = new ByteReader(encoded);
+    return new Checkpoint(input.readSignedVarLong(), input.readByteArray(), input.readBoolean());
+  }
+}

@@ -1,0 +1,2 @@
+/** The changes between two commits of a mirror, in bounded memory. */
+package io.docfed.capture.batch;

@@ -1,0 +1,2 @@
+/** Compares a batch with the mirror, and stages the difference for a commit. */
+package io.docfed.capture.mirror;
