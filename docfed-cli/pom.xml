@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.docfed</groupId>
+      <artifactId>docfed-capture</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
       <artifactId>docfed-server</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,5 +1,6 @@
 package io.docfed.mediator;
 
+import io.docfed.mediator.live.LiveSources;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.CommitLog;
@@ -34,7 +35,8 @@ public final class Mediator implements AutoCloseable {
   private final SourceClient reader;
   private final Path temporaryDirectory;
   private final FederatedReaderFactory readers;
-  private final QueryService engine;
+  private final LiveSources liveSources;
+private final QueryService engine;
 
   private final AmendmentCoordinator amendments;
 
@@ -70,16 +72,14 @@ public final class Mediator implements AutoCloseable {
             reader,
             sources.views(),
             snapshot -> VersionFloor.find(commitLog, snapshot));
-    SnapshotProvider snapshots = SnapshotProvider.fromLog(commitLog);
+    liveSources = new LiveSources(federation, commitLog);
     engine =
         new QueryEngine(
-            federation.getSchema(), readers, snapshots, settings.cursorKey(), temporaryDirectory);
+            federation.getSchema(), liveSources.guardReaders(readers), liveSources, settings.cursorKey(), temporaryDirectory);
 
     amendments =
         new AmendmentCoordinator(
-            federation,
-            reader,
-            sources.writer(),
+            federation, liveSources.guardClient(reader), sources.writer(),
             commitLog,
             peers,
             sources.views()::predictLocation);
@@ -104,7 +104,7 @@ public final class Mediator implements AutoCloseable {
   /** See {@link AmendmentCoordinator#createDryRun}. */
   public AmendmentService createDryRunAmendments() {
     return AmendmentCoordinator.createDryRun(
-        federation, reader, commitLog, sources.views()::predictLocation);
+        federation, liveSources.guardClient(reader), commitLog, sources.views()::predictLocation);
   }
 
   /** Returns an importer for one import. */

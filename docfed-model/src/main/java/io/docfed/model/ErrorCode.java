@@ -19,7 +19,9 @@ public enum ErrorCode {
   SOURCE_UNREACHABLE(503),
   COMMIT_LOG_UNAVAILABLE(503),
   TIMEOUT(504),
-  AUDIT_LOG_UNAVAILABLE(503);
+  AUDIT_LOG_UNAVAILABLE(503),
+  /** A live source's mirror lags behind its database by more than the query allows. */
+  SOURCE_STALE(503);
 
   private final int httpStatus;
 

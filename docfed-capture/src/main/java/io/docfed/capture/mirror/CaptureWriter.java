@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import com.google.common.collect.Maps;
 import org.jspecify.annotations.Nullable;
-import io.docfed.source.client.RangeRegistry;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.catalog.Shard;
@@ -97,7 +96,7 @@ public final class CaptureWriter implements ChangeSink {
       return;
     }
     Shard shard = environment.federation().getShard(environment.source(), currentId);
-    RangeRegistry.checkWritable(shard, IdRange.closed(currentId, currentId), environment.log().getKnownMetadata());
+    
     ChangePart.Inline part = ChangePart.encode(new ShardChange(shard.getName(), new DocumentChange(currentId, rows)));
     rows.clear();
     rowBytes = 0;

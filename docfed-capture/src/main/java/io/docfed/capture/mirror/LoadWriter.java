@@ -21,7 +21,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.docfed.source.client.RangeRegistry;
 import io.docfed.model.value.Row;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.schema.Schema;
@@ -119,7 +118,7 @@ public final class LoadWriter implements ChangeSink {
     Map<String, byte[]> manifests = new TreeMap<>();
     loads.forEach(
         (shard, load) -> {
-          RangeRegistry.checkWritable(shard, idBounds, environment.log().getKnownMetadata());
+          
           load.load().finish();
           byte[] manifest = load.part().finish();
           manifests.put(shard.getName(), load.load() instanceof LoggedLoad logged ? logged.getManifest() : manifest);

@@ -1,5 +1,7 @@
 package io.docfed.cli.node;
 
+import com.google.common.io.Closer;
+import io.docfed.capture.CaptureNode;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
@@ -110,7 +112,16 @@ public final class RunningNode implements AutoCloseable {
         SourceNode source =
             SourceNode.start(
                 config.federation(), config.getTopology(), node.getName(), credentials, path);
-        yield new Service(source, source::isReady, source.getFailure());
+        Closer resources = Closer.create();
+        resources.register(source::close);
+        try {
+          CaptureNode.startIfNeeded(config.federation(), config.getTopology(), node.node(), credentials, path)
+              .ifPresent(capture -> resources.register(capture::close));
+        } catch (RuntimeException e) {
+          resources.close();
+          throw e;
+        }
+        yield new Service(resources, source::isReady, source.getFailure());
       }
       case VIEW -> {
         ViewNode view =

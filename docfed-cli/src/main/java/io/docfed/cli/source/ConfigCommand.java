@@ -1,5 +1,6 @@
 package io.docfed.cli.source;
 
+import io.docfed.source.capture.CaptureProvider;
 import com.google.common.collect.Lists;
 import io.docfed.cli.io.CommandException;
 import io.docfed.model.DocfedException;
@@ -50,13 +51,13 @@ public final class ConfigCommand {
     List<Shard> shards =
         federation.getShards().stream()
             .filter(shard -> sourceName == null || shard.source().name().equals(sourceName))
-            .filter(shard -> shard.source().store().getProperties().hasExternalDatabase())
+            .filter(shard -> shard.source().isLive() ? shard.number() == 0 : shard.source().store().getProperties().hasExternalDatabase())
             .toList();
     int failureCount = 0;
     for (Shard shard : shards) {
       try {
         List<String> warnings =
-            StoreProvider.forSource(shard.source())
+            shard.source().isLive() ? CaptureProvider.forSource(federation.getSchema(), shard.source()).checkPrerequisites(scansValues) : StoreProvider.forSource(shard.source())
                 .checkSource(federation.getSchema(), shard, scansValues);
         System.out.println(shard + ": ok");
         warnings.forEach(warning -> System.out.println("  warning: " + warning));

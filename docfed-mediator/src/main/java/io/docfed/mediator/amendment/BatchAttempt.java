@@ -73,7 +73,7 @@ final class BatchAttempt implements AutoCloseable {
       if (members.isEmpty()) {
         return false;
       }
-      batch = new AmendmentBatch(id, snapshot.number(), writer.prepare(lease));
+      batch = createBatch(members, writer);
     } catch (DocfedException e) {
       handleFailure(selected, draft, e);
       return false;
@@ -101,7 +101,7 @@ final class BatchAttempt implements AutoCloseable {
     }
     AmendmentBatch batch;
     try {
-      batch = new AmendmentBatch(id, snapshot.number(), writer.prepare(lease));
+      batch = createBatch(List.of(amendment), writer);
     } catch (DocfedException e) {
       if (Objects.equals(predicted, reader.readHeader())) {
         throw e;
@@ -109,6 +109,12 @@ final class BatchAttempt implements AutoCloseable {
       return null;
     }
     return Objects.equals(predicted, reader.readHeader()) ? new PreparedBatch(batch, draft) : null;
+  }
+
+  /** An owner's change of other rows commutes with an amendment, unless that expects a version. */
+  private AmendmentBatch createBatch(List<PendingAmendment> members, BatchWriter writer) {
+    boolean checksVersion = members.stream().anyMatch(member -> member.request.expectedVersion() != null);
+    return new AmendmentBatch(id, snapshot.number(), writer.prepare(lease), checksVersion);
   }
 
   private static void addMember(

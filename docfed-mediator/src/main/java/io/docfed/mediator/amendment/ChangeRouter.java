@@ -42,7 +42,7 @@ final class ChangeRouter {
   }
 
   static boolean isWritable(ViewGroup group) {
-    return group.isRoot() || !group.sources().stream().allMatch(Source::readOnly);
+    return group.isRoot() || group.sources().stream().anyMatch(Source::isManaged);
   }
 
   /** Returns the parts of the header that amendments read, the root first. */
@@ -94,8 +94,7 @@ final class ChangeRouter {
                   federation.getSchema().getHeader().fields(), sourceBefore, sourceAfter);
       // A writable root takes part even if no field changes, because it stores the version.
       boolean storesVersion =
-          !source.readOnly()
-              && sourceAfter != null
+          source.isManaged() && sourceAfter != null
               && sourceAfter.get(Schema.VERSION_FIELD) != null;
       if (storesVersion || !isUnchanged) {
         Row storedRow = sourcesWithoutRow.remove(source) ? null : sourceBefore;
@@ -133,7 +132,7 @@ final class ChangeRouter {
   }
 
   private static void emit(Source source, RowChange change, Sink sink) {
-    if (source.readOnly()) {
+    if (!source.isManaged()) {
       throw Refusals.readOnly(source);
     }
     sink.accept(source, change);

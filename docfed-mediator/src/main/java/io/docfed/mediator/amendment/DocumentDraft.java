@@ -138,7 +138,7 @@ final class DocumentDraft {
                   fragment ->
                       targets.addAll(router.listHolders(fragment, requireNonNull(getHeader()))));
     }
-    targets.removeIf(Source::readOnly);
+    targets.removeIf(source -> !source.isManaged());
     return targets;
   }
 
@@ -367,7 +367,7 @@ final class DocumentDraft {
                     holders.stream()
                         .anyMatch(
                             source ->
-                                !source.readOnly() && source.getView(collection).selects(copy)))
+                                source.isManaged() && source.getView(collection).selects(copy)))
             .map(copy -> new RowChange(collection.index(), copy, null))
             .toList();
     if (edit.patch() != null || deletes.isEmpty()) {

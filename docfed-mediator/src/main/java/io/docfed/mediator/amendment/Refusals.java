@@ -27,7 +27,11 @@ final class Refusals {
   }
 
   static DocfedException readOnly(Source source) {
-    return createInvalid("source " + source + " is read-only, and its data cannot be amended");
+    String problem =
+        source.isLive()
+            ? " is live: only its owner writes to its database, so its data cannot be amended"
+            : " is read-only, and its data cannot be amended";
+    return createInvalid("source " + source + problem);
   }
 
   static String describeDocument(Schema schema, DocumentId id) {

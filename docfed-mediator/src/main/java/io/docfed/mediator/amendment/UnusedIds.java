@@ -48,7 +48,7 @@ final class UnusedIds {
     List<Source> roots = federation.getRootGroup().sources();
     rootShards = roots.stream().flatMap(root -> federation.getShards(root).stream()).toList();
     // The owner of a read-only source adds ids without a commit.
-    isEnabled = roots.size() > 1 && roots.stream().noneMatch(Source::readOnly);
+    isEnabled = roots.size() > 1 && roots.stream().allMatch(Source::isManaged);
   }
 
   /** Returns a snapshot at which no document had the id, if one is known. */

@@ -18,27 +18,31 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Fills in {@code _version} for the headers of read-only sources. Those cannot store it, but the
- * other fragments of their documents can be amended, so it comes from the commit log.
+ * other fragments of their documents can be amended, so it comes from the commit log. So it does
+ * in a federation with a live source, where a commit need not change the header's shard.
  */
 public final class VersionOverlay implements SourceClient {
   private final SourceClient sources;
   private final CommitLog log;
   private final List<Shard> writableShards;
+  private final boolean hasLiveSource;
 
-  private VersionOverlay(SourceClient sources, CommitLog log, List<Shard> writableShards) {
+  private VersionOverlay(SourceClient sources, CommitLog log, List<Shard> writableShards, boolean hasLiveSource) {
+    this.hasLiveSource = hasLiveSource;
     this.sources = sources;
     this.log = log;
     this.writableShards = writableShards;
   }
 
-  /** Returns {@code sources} itself if no document with a read-only header can be amended. */
+  /** Returns {@code sources} itself if each header's stored version is always its document's. */
   public static SourceClient wrap(Federation federation, SourceClient sources, CommitLog log) {
     List<Shard> writableShards =
         federation.getShards().stream().filter(shard -> !shard.source().readOnly()).toList();
-    return writableShards.isEmpty()
-            || federation.getRootGroup().sources().stream().noneMatch(VersionOverlay::mayBeReadOnly)
-        ? sources
-        : new VersionOverlay(sources, log, writableShards);
+    boolean hasLiveSource = !federation.listLiveSources().isEmpty();
+    return hasLiveSource
+            || (!writableShards.isEmpty() && federation.getRootGroup().sources().stream().anyMatch(VersionOverlay::mayBeReadOnly))
+        ? new VersionOverlay(sources, log, writableShards, hasLiveSource)
+        : sources;
   }
 
   private static boolean mayBeReadOnly(Source source) {
@@ -61,7 +65,7 @@ public final class VersionOverlay implements SourceClient {
     CompletableFuture<Response<R>> call = sources.send(shard, subquery, options);
     // This mediator may have restarted before the nodes of a source that becomes managed.
     if (!Subquery.readsVersion(subquery)
-        || !DefinitionRegistry.isReadOnly(shard.source(), log.getKnownMetadata())
+        || !(hasLiveSource || DefinitionRegistry.isReadOnly(shard.source(), log.getKnownMetadata()))
         || writableShards.stream()
             .allMatch(other -> options.snapshot().getLastCommit(other) == 0)) {
       return call;
@@ -84,7 +88,7 @@ public final class VersionOverlay implements SourceClient {
         readVersions(
             result instanceof FindResult found ? found.ids() : ((FetchResult) result).getIds(),
             options);
-    return ResultVersions.replaceVersions(subquery, result, (index, _) -> versions[index]);
+    return ResultVersions.replaceVersions(subquery, result, (index, stored) -> hasLiveSource ? Math.max(stored, versions[index]) : versions[index]);
   }
 
   private long[] readVersions(IdList ids, CallOptions options) {

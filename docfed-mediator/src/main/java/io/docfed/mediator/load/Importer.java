@@ -141,7 +141,7 @@ public final class Importer {
         ResumableImports.resolveId(
             log, generatorName + new TreeMap<>(parameters) + describeLayout(), deadline);
     List<Shard> shards =
-        federation.getShards().stream().filter(shard -> !shard.source().readOnly()).toList();
+        federation.getShards().stream().filter(shard -> shard.source().isManaged()).toList();
     long number;
     try (StagedImport staged = beginImport(importId)) {
       generateShards(staged, shards, generatorName, parameters);

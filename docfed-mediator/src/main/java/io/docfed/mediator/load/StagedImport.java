@@ -114,12 +114,11 @@ final class StagedImport implements AutoCloseable {
         continue;
       }
       Document part = source.select(document);
-      if (source.readOnly()
-          && (federation.getRootGroup().sources().contains(source) || hasValues(part))) {
+      if (!source.isManaged() && (federation.getRootGroup().sources().contains(source) || hasValues(part))) {
         throw location.createError(
-            "the document has values that belong to the read-only source " + source);
+            "the document has values that belong to the %s source %s".formatted(source.isLive() ? "live" : "read-only", source));
       }
-      if (!source.readOnly() && !part.isEmpty()) {
+      if (source.isManaged() && !part.isEmpty()) {
         Load load =
             loads.computeIfAbsent(
                 federation.getShard(source, document.id()),

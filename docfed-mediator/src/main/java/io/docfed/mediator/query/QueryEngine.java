@@ -233,7 +233,7 @@ public final class QueryEngine implements QueryService {
   }
 
   private Snapshot readSnapshot(@Nullable Long number, QueryContext context) {
-    Snapshot snapshot = snapshots.readSnapshot(number, context.getDeadline());
+    Snapshot snapshot = snapshots.readSnapshot(number, context);
     context.recordSnapshot(snapshot.number());
     return snapshot;
   }

@@ -1,5 +1,6 @@
 package io.docfed.mediator.query;
 
+import io.docfed.mediator.read.QueryContext;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
@@ -11,28 +12,16 @@ public interface SnapshotProvider {
   /** Returns the snapshot with a number or, for null, one with every acknowledged amendment. */
   Snapshot readSnapshot(@Nullable Long number, Deadline deadline);
 
+  /** Reads a request's snapshot, with its {@link QueryContext#getFreshness}. */
+  default Snapshot readSnapshot(@Nullable Long number, QueryContext context) {
+    return readSnapshot(number, context.getDeadline());
+  }
+
   /** Returns a position at or after every snapshot that this provider has returned. */
   LogPosition getKnownPosition();
 
   /** See {@link CommitLog#containsPosition}. */
   boolean containsPosition(LogPosition position, Deadline deadline);
 
-  static SnapshotProvider fromLog(CommitLog log) {
-    return new SnapshotProvider() {
-      @Override
-      public Snapshot readSnapshot(@Nullable Long number, Deadline deadline) {
-        return number == null ? log.readSnapshot(deadline) : log.resolveSnapshot(number, deadline);
-      }
-
-      @Override
-      public LogPosition getKnownPosition() {
-        return log.getKnownPosition();
-      }
-
-      @Override
-      public boolean containsPosition(LogPosition position, Deadline deadline) {
-        return log.containsPosition(position, deadline);
-      }
-    };
-  }
+  
 }

@@ -23,6 +23,7 @@ public final class QueryContext {
   private final Set<String> unversionedSources = new TreeSet<>();
   private final Set<Shard> failedShards = new HashSet<>();
   private final Set<String> excludedShardNames = ConcurrentHashMap.newKeySet();
+  private final Freshness freshness = new Freshness();
   private final LongConsumer snapshotListener;
   private long subqueryCount;
   private long bytesFromSources;
@@ -59,6 +60,10 @@ public final class QueryContext {
 
   public ResourceGovernor getGovernor() {
     return governor;
+  }
+
+  public Freshness getFreshness() {
+    return freshness;
   }
 
   public ResponseMemory getResponseMemory() {

@@ -102,6 +102,10 @@ public final class Federation {
             && (!removedSourceNames.isEmpty() || roots.stream().anyMatch(Source::hasOwnerRows)));
   }
 
+  public List<Source> listLiveSources() {
+    return getSources().stream().filter(Source::isLive).toList();
+  }
+
   public boolean hasReadOnlySource() {
     return hasReadOnlySource;
   }

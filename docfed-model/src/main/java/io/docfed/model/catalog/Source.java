@@ -63,6 +63,11 @@ public record Source(
     return mode == SourceMode.READ_ONLY;
   }
 
+  /** Returns whether amendments and imports may change the source's rows. */
+  public boolean isManaged() {
+    return mode == SourceMode.MANAGED;
+  }
+
   public boolean isLive() {
     return mode == SourceMode.LIVE;
   }

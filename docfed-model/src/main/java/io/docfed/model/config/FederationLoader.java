@@ -128,6 +128,7 @@ public final class FederationLoader {
                             : source)
                 .toList());
     new CoverageCheck(federation, sourcesNode).checkCoverage();
+    checkLiveHeaderParts(federation, sourcesNode);
     for (Source source : federation.getRootGroup().sources()) {
       if (!source.capabilities().scan()) {
         throw sourcesNode
@@ -143,6 +144,19 @@ public final class FederationLoader {
         federation.getSources(),
         new ViewCatalogReader(federation, uncopiedSources).readCatalog(root),
         readRemovedNames(root, layout, federation));
+  }
+
+  /** Capture keeps ids distinct only among the partitions of the header's root. */
+  private static void checkLiveHeaderParts(Federation federation, ConfigNode sourcesNode) {
+    for (ViewGroup group : federation.getGroups()) {
+      for (Source source : group.sources()) {
+        if (source.isLive() && group.fragment().isHeader() && !group.isRoot() && group.sources().size() > 1) {
+          throw sourcesNode
+              .get(source.name())
+              .createError("mode: live does not support a partition of %s, which is not in the header's first part".formatted(group.fields()));
+        }
+      }
+    }
   }
 
   private static List<String> readRemovedNames(

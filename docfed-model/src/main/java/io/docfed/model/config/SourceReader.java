@@ -46,8 +46,7 @@ final class SourceReader {
   private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5}) ?([smh])");
   private static final Duration DEFAULT_MAX_STALENESS = Duration.ofSeconds(5);
 
-  /** Live sources are under development, and only their tests enable them. */
-  private static final boolean IS_LIVE_MODE_ENABLED = System.getenv("DOCFED_LIVE_MODE") != null;
+  
 
   private final Schema schema;
   private final ConfigNode entry;
@@ -135,11 +134,11 @@ final class SourceReader {
     }
     for (SourceMode candidate : SourceMode.values()) {
       if (candidate.getConfigName().equals(mode.get().asString())
-          && (candidate != SourceMode.LIVE || IS_LIVE_MODE_ENABLED)) {
+          ) {
         return Optional.of(candidate);
       }
     }
-    throw mode.get().createError("expected managed or read_only");
+    throw mode.get().createError("expected managed, live or read_only");
   }
 
   private @Nullable CaptureConfig readCapture(SourceMode mode, StoreConfig store) {

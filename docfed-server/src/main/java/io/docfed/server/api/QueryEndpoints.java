@@ -1,5 +1,8 @@
 package io.docfed.server.api;
 
+import java.util.Collections;
+import java.time.Instant;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -54,8 +57,7 @@ public final class QueryEndpoints {
           "max_collection_size",
           "numbers_as_strings",
           "use_views",
-          "time_zone",
-          "snapshot");
+          "time_zone", "freshness", "snapshot");
   private static final List<String> QUERY_FIELDS =
       Stream.concat(
               FIRST_PAGE_FIELDS.stream(), Stream.of("cursor", "timeout_ms", "describe_columns"))
@@ -107,7 +109,7 @@ public final class QueryEndpoints {
       exchange.checkOrdinaryBodySize();
       QueryRequest query = parseQuery(fields);
       request.describe(query.sql(), query.parameters());
-      return queries.execute(query, exchange.getPrincipal(), request.start(timeoutMillis));
+      return queries.execute(query, exchange.getPrincipal(), startRequest(exchange, fields, timeoutMillis));
     }
     for (String name : FIRST_PAGE_FIELDS) {
       if (fields.has(name)) {
@@ -119,6 +121,22 @@ public final class QueryEndpoints {
     QueryRequest query = queries.decodeCursor(cursor, exchange.getPrincipal());
     request.describe("/* next page */ " + query.sql(), query.parameters());
     return queries.resume(cursor, exchange.getPrincipal(), request.start(timeoutMillis));
+  }
+
+  private static QueryContext startRequest(Exchange exchange, JsonFields fields, long timeoutMillis) {
+    String freshness = fields.has("freshness") ? fields.getString("freshness") : "bounded";
+    boolean requiresCurrentData = freshness.equals("current");
+    if (!requiresCurrentData && !freshness.equals("bounded")) {
+      throw JsonFields.createInvalid("freshness", "must be \"bounded\" or \"current\"");
+    }
+    if (requiresCurrentData && fields.has("snapshot")) {
+      throw JsonFields.createInvalid("freshness", "cannot be \"current\" at a given \"snapshot\"");
+    }
+    QueryContext context = exchange.request().start(timeoutMillis);
+    if (requiresCurrentData) {
+      context.getFreshness().requireCurrentData();
+    }
+    return context;
   }
 
   @SuppressWarnings("NullAway") // NullAway misses type annotations on a compact constructor.
@@ -191,6 +209,8 @@ public final class QueryEndpoints {
     if (!summary.unversionedSources().isEmpty()) {
       trailer.putPOJO("unversioned_sources", summary.unversionedSources());
     }
+    exchange.request().getFreshnessBySource()
+        .forEach((source, time) -> trailer.withObjectProperty("fresh_as_of").put(source, time.toString()));
     if (columns != null) {
       describeColumns(trailer.putArray("columns"), columns);
     }
@@ -224,18 +244,22 @@ public final class QueryEndpoints {
   private void getDocument(Exchange exchange) {
     DocumentId id = parseDocumentPath(schema.get(), exchange);
     JsonFields parameters =
-        exchange.getQueryParameters("snapshot", "numbers_as_strings", "timeout_ms");
+        exchange.getQueryParameters("snapshot", "freshness", "numbers_as_strings", "timeout_ms");
     Long snapshot = parameters.findLong("snapshot", 0, Long.MAX_VALUE);
     boolean numbersAsStrings = parameters.getBoolean("numbers_as_strings", false);
     long timeoutMillis =
         parameters.getLong(
             "timeout_ms", 1, MAX_TIMEOUT_MILLIS, CommitLog.SNAPSHOT_RETENTION.toMillis());
-    QueryContext context = exchange.request().start(timeoutMillis);
+    QueryContext context = startRequest(exchange, parameters, timeoutMillis);
     AssembledDocument document =
         queries.getDocument(id, snapshot, exchange.getPrincipal(), context);
     List<String> unversionedSources = context.getUnversionedSources();
     if (!unversionedSources.isEmpty()) {
       exchange.setHeader("docfed-unversioned-sources", String.join(", ", unversionedSources));
+    }
+    Map<String, Instant> timesBySource = context.getFreshness().getTimesBySource();
+    if (!timesBySource.isEmpty()) {
+      exchange.setHeader("docfed-fresh-as-of", Collections.min(timesBySource.values()).toString());
     }
     document.writeDocument(exchange, numbersAsStrings);
   }

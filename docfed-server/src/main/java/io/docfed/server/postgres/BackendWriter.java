@@ -140,7 +140,7 @@ final class BackendWriter {
       addByte('H')
           .addString(
               "Connect to another mediator, or restart this one with the current federation file.");
-    } else if (failure.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
+    } else if (failure.getCode() == ErrorCode.SOURCE_UNREACHABLE || failure.getCode() == ErrorCode.SOURCE_STALE) {
       addByte('H').addString("SET allow_partial = on accepts an answer without these sources.");
     }
     addByte('\0').end();
@@ -148,6 +148,11 @@ final class BackendWriter {
 
   void writeWarning(String message) {
     beginReport('N', "WARNING", "01000", message);
+    addByte('\0').end();
+  }
+
+  void writeNotice(String message) {
+    beginReport('N', "NOTICE", "00000", message);
     addByte('\0').end();
   }
 

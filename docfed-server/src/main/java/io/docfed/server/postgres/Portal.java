@@ -41,6 +41,7 @@ final class Portal {
 
   List<String> reportedUnreachableSources = List.of();
   List<String> reportedUnversionedSources = List.of();
+  boolean hasReportedFreshness;
 
   Portal(
       PreparedStatement statement,

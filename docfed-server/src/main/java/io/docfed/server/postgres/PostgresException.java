@@ -64,7 +64,7 @@ public final class PostgresException extends DocfedException {
       case AUDIT_LOG_UNAVAILABLE -> "58030";
       case SOURCE_ERROR -> "HV000";
       // Not class 08, which connection pools take for a broken client connection.
-      case SOURCE_UNREACHABLE -> "HV00N";
+      case SOURCE_UNREACHABLE, SOURCE_STALE -> "HV00N";
       case COMMIT_LOG_UNAVAILABLE -> "58000";
       case TIMEOUT -> "57014";
     };

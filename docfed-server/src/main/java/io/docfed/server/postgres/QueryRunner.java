@@ -1,5 +1,8 @@
 package io.docfed.server.postgres;
 
+import java.util.Collection;
+import java.util.Collections;
+import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -377,11 +380,14 @@ final class QueryRunner {
                 transaction.findSnapshot(settings))
             .withTimeZone(settings.getTimeZone())
             .withCurrentTime(transaction.getStartTime());
-    QueryResult result =
-        protocol.queries.execute(
-            query, request.getPrincipal(), request.start(settings.getTimeoutMillis()));
+    QueryContext context = request.start(settings.getTimeoutMillis());
+    context.getFreshness().setMirrors(transaction.findMirrors());
+    if (settings.getValue(SessionSettings.FRESHNESS).equalsIgnoreCase("current")) {
+      context.getFreshness().requireCurrentData();
+    }
+    QueryResult result = protocol.queries.execute(query, request.getPrincipal(), context);
     portal.result = result;
-    transaction.recordSnapshot(result.getSummary().snapshot());
+    transaction.recordSnapshot(result.getSummary().snapshot(), context.getFreshness());
     if (query.maxCollectionSize() < Integer.MAX_VALUE
         && result.getColumns().stream().anyMatch(ResultColumn::isCollection)) {
       writer.writeWarning(
@@ -411,6 +417,11 @@ final class QueryRunner {
       writer.writeWarning(
           "these read-only sources were read without a snapshot: "
               + String.join(", ", summary.unversionedSources()));
+    }
+    Collection<Instant> times = request.getFreshnessBySource().values();
+    if (!times.isEmpty() && !portal.hasReportedFreshness) {
+      portal.hasReportedFreshness = true;
+      writer.writeNotice("the live sources are fresh as of " + Collections.min(times));
     }
     if (hasMore) {
       request.getTicket().suspend();

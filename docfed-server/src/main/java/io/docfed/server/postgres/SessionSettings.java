@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class SessionSettings {
   static final String ALLOW_PARTIAL = "allow_partial";
   static final String USE_VIEWS = "use_views";
+  static final String FRESHNESS = "freshness";
   static final String MAX_COLLECTION_SIZE = "max_collection_size";
   static final String STATEMENT_TIMEOUT = "statement_timeout";
   static final String SNAPSHOT = "snapshot";
@@ -38,7 +39,7 @@ final class SessionSettings {
       Maps.uniqueIndex(
           List.of(
               define(ALLOW_PARTIAL, "off", BOOLEAN, false),
-              define(USE_VIEWS, "on", BOOLEAN, false),
+              define(USE_VIEWS, "on", BOOLEAN, false), define(FRESHNESS, "bounded", "bounded|current", false),
               define(MAX_COLLECTION_SIZE, "unlimited", "unlimited|\\d{1,9}", false),
               define(STATEMENT_TIMEOUT, "10min", SettingValues.DURATION.pattern(), false),
               define(SNAPSHOT, "latest", "latest|\\d{1,18}", false),

@@ -1,5 +1,6 @@
 package io.docfed.server.postgres;
 
+import io.docfed.mediator.read.Freshness;
 import com.google.common.base.Ascii;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -34,6 +35,9 @@ final class Transaction {
   private boolean failed;
   private boolean hasRunQuery;
   private @Nullable Long snapshot;
+
+  /** The live sources at that snapshot. One that was stale stays so for later statements. */
+  private Freshness.@Nullable Mirrors mirrors;
   private @Nullable Instant startTime;
 
   /** Whether the last statement changed a setting for this transaction only. */
@@ -90,7 +94,7 @@ final class Transaction {
     failed = false;
     hasRunQuery = false;
     endsWithLocalAssignment = false;
-    snapshot = null;
+    snapshot = null; mirrors = null;
     startTime = null;
     return commits;
   }
@@ -194,11 +198,16 @@ final class Transaction {
   }
 
   /** Keeps the first statement's snapshot at REPEATABLE READ and SERIALIZABLE. */
-  void recordSnapshot(long number) {
+  void recordSnapshot(long number, Freshness freshness) {
     hasRunQuery = true;
     if (snapshot == null && sharesSnapshot()) {
       snapshot = number;
+      mirrors = freshness.findMirrors();
     }
+  }
+
+  Freshness.@Nullable Mirrors findMirrors() {
+    return mirrors;
   }
 
   private boolean sharesSnapshot() {

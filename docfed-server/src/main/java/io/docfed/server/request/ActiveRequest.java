@@ -1,5 +1,8 @@
 package io.docfed.server.request;
 
+import io.docfed.mediator.read.Freshness;
+import java.time.Instant;
+import java.util.Map;
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.access.Principal;
@@ -286,6 +289,12 @@ public final class ActiveRequest {
   /** Returns the context, or null before {@link #start}. */
   public @Nullable QueryContext findContext() {
     return context;
+  }
+
+  /** See {@link Freshness#getTimesBySource}. */
+  public Map<String, Instant> getFreshnessBySource() {
+    QueryContext started = context;
+    return started == null ? Map.of() : started.getFreshness().getTimesBySource();
   }
 
   public long getStartNanos() {

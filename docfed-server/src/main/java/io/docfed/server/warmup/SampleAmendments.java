@@ -24,7 +24,7 @@ final class SampleAmendments {
     schema = federation.getSchema();
     writableGroups =
         federation.getGroups().stream()
-            .filter(group -> group.sources().stream().noneMatch(Source::readOnly))
+            .filter(group -> group.sources().stream().allMatch(Source::isManaged))
             .toList();
     this.documents = documents;
   }

@@ -1,5 +1,7 @@
 package io.docfed.view.follow;
 
+import io.docfed.model.catalog.Federation;
+import io.docfed.planner.rewrite.ViewSelector;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.commitlog.AmendmentInfo;
@@ -30,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 final class DocumentUpdate {
   private record ItemKey(int fragmentIndex, Object key) {}
 
+  private final Federation federation;
+
+  /** Whether there is a live source, so that a commit may change items without their header. */
+  private final boolean mayOmitHeader;
+
   private final MaterializedView view;
   private final Commit.Amendment commit;
 
@@ -37,11 +44,15 @@ final class DocumentUpdate {
   private final List<StoredAggregate.Value> aggregateDeltas;
   private @Nullable Row header;
 
+  private boolean changesHeader;
+  private boolean needsFetch;
   private boolean leavesExcludedPartition;
   private boolean addsFilterMatch;
   private boolean removesFilterMatch;
 
-  DocumentUpdate(MaterializedView view, Commit.Amendment commit) {
+  DocumentUpdate(Federation federation, MaterializedView view, Commit.Amendment commit, boolean mayOmitHeader) {
+    this.federation = federation;
+    this.mayOmitHeader = mayOmitHeader;
     this.view = view;
     this.commit = commit;
 
@@ -61,6 +72,7 @@ final class DocumentUpdate {
     boolean isExcluded = view.excludedPartitions().contains(source);
     for (RowChange change : changes) {
       Fragment fragment = view.schema().getFragment(change.fragmentIndex());
+      needsFetch |= source.isLive() && mayHaveDuplicate(source, fragment, change);
       if (isExcluded) {
         leavesExcludedPartition |= fragment.isHeader() && change.after() == null;
       } else if (!fragment.isHeader()) {
@@ -70,8 +82,16 @@ final class DocumentUpdate {
         testFilter(change);
         // A row that moves is deleted at one source and inserted at another, in either order.
         header = change.after() != null ? change.after() : header;
+        changesHeader = true;
       }
     }
+  }
+
+  /** Independent owners may hold one key at once, of which a view stores only one row. */
+  private boolean mayHaveDuplicate(Source source, Fragment fragment, RowChange change) {
+    return fragment.isHeader()
+        ? change.after() == null && !federation.listOtherPartitions(source).isEmpty()
+        : ViewSelector.mayShareKeys(federation.getGroup(fragment).sources(), fragment);
   }
 
   private void testFilter(RowChange change) {
@@ -106,10 +126,11 @@ final class DocumentUpdate {
   }
 
   /**
-   * Returns whether the changes are left unread, because reading them would delay later commits.
+   * Returns whether the document must be fetched again, because its changes are ambiguous, or so
+   * large that reading them would delay later commits.
    */
-  boolean isLarge() {
-    return commit.isChunked();
+  boolean needsFetch() {
+    return needsFetch || commit.isChunked();
   }
 
   boolean isCreation() {
@@ -121,7 +142,7 @@ final class DocumentUpdate {
    * other amendment changes the {@code _version} in its header.
    */
   boolean isOutsideView() {
-    return header == null;
+    return header == null && (changesHeader || !mayOmitHeader);
   }
 
   /** Returns whether a document that did not belong in the view may do so now. */
@@ -150,7 +171,8 @@ final class DocumentUpdate {
         new RowChange(
             Schema.HEADER_INDEX,
             storedHeader,
-            view.createStoredHeader(requireNonNull(header), aggregates)));
+            view.createStoredHeader(
+    header != null ? header : requireNonNull(storedHeader).with(Schema.VERSION_FIELD, commit.getNumber()), aggregates)));
     return changes;
   }
 }

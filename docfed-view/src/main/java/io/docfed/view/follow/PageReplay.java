@@ -27,12 +27,13 @@ final class PageReplay {
   private final Federation federation;
   private final CommitLog log;
   private final int maxRowCount;
+  private final boolean hasLiveSource;
   private final Map<String, Source> sourcesByShard;
 
   PageReplay(Federation federation, CommitLog log, int maxRowCount) {
     this.federation = federation;
     this.log = log;
-    this.maxRowCount = maxRowCount;
+    this.maxRowCount = maxRowCount; hasLiveSource = !federation.listLiveSources().isEmpty();
     sourcesByShard =
         federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::source));
   }
@@ -79,7 +80,7 @@ final class PageReplay {
 
   private static void discardSlices(List<SliceWriter> writers, IdRange ids, Commit commit) {
     for (SliceWriter writer : listAffected(writers, ids, commit.getNumber())) {
-      writer.getSlice().discard("commit " + commit.getNumber() + " imported ids in its range");
+      writer.getSlice().discard("commit " + commit.getNumber() + " changed unlisted ids in its range");
     }
   }
 
@@ -93,7 +94,7 @@ final class PageReplay {
             writers,
             IdRange.closed(commit.documentId(), commit.documentId()),
             commit.getNumber())) {
-      collected.add(new DocumentUpdate(writer.getSlice().getView(), commit));
+      collected.add(new DocumentUpdate(federation, writer.getSlice().getView(), commit, hasLiveSource));
       updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(collected.getLast());
     }
     if (collected.isEmpty() || commit.isChunked()) {

@@ -108,8 +108,8 @@ final class SliceWriter {
         continue;
       }
       Row header = batchHeaders.containsKey(id) ? batchHeaders.get(id) : readHeader(id);
-      if (update.isLarge() || update.isOutsideView()) {
-        if (update.isLarge()) {
+      if (update.needsFetch() || update.isOutsideView()) {
+        if (update.needsFetch()) {
           gaps.add(openGap(id, number));
         }
         if (header != null) {

@@ -1,0 +1,65 @@
+package io.docfed.mediator.live;
+
+import io.docfed.mediator.read.AssembledDocument;
+import java.util.Comparator;
+import io.docfed.model.id.DocumentId;
+import io.docfed.commitlog.capture.InvalidRow;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.docfed.mediator.read.Scan;
+import static java.util.Objects.requireNonNull;
+
+/** A scan that fails with SOURCE_ERROR once it reaches a document that an invalid row leaves unknown. */
+final class CheckedScan implements Iterator<AssembledDocument> {
+  private final Iterator<AssembledDocument> documents;
+  private final Map<DocumentId, InvalidRow> incompleteDocuments;
+  private final Comparator<DocumentId> idOrder;
+
+  /** The first row in the scan's order whose document may belong in the result. */
+  private final @Nullable InvalidRow firstUncertainRow;
+
+  CheckedScan(
+      Iterator<AssembledDocument> documents, Scan scan, List<InvalidRow> uncertainRows, Map<DocumentId, InvalidRow> incompleteDocuments) {
+    this.documents = documents;
+    this.incompleteDocuments = incompleteDocuments;
+    idOrder = scan.order().descending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
+    for (InvalidRow row : uncertainRows) {
+      if (scan.order().field() != null || row.key().id() == null) {
+        throw InvalidRowCheck.createError(row);
+      }
+    }
+    Scan.Position after = scan.after();
+    firstUncertainRow =
+        uncertainRows.stream()
+            .filter(row -> after == null || idOrder.compare(after.id(), getId(row)) < 0)
+            .min(Comparator.comparing(CheckedScan::getId, idOrder))
+            .orElse(null);
+  }
+
+  private static DocumentId getId(InvalidRow row) {
+    return requireNonNull(row.key().id());
+  }
+
+  @Override
+  public boolean hasNext() {
+    return firstUncertainRow != null || documents.hasNext();
+  }
+
+  @Override
+  public AssembledDocument next() {
+    if (firstUncertainRow != null && !documents.hasNext()) {
+      throw InvalidRowCheck.createError(firstUncertainRow);
+    }
+    AssembledDocument document = documents.next();
+    if (firstUncertainRow != null && idOrder.compare(getId(firstUncertainRow), document.id()) <= 0) {
+      throw InvalidRowCheck.createError(firstUncertainRow);
+    }
+    InvalidRow row = incompleteDocuments.get(document.id());
+    if (row != null) {
+      throw InvalidRowCheck.createError(row);
+    }
+    return document;
+  }
+}

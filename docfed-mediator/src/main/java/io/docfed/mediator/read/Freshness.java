@@ -1,0 +1,50 @@
+package io.docfed.mediator.read;
+
+import java.time.Instant;
+import java.util.Map;
+import io.docfed.commitlog.capture.MirrorHead;
+import org.jspecify.annotations.Nullable;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What one request requires of the live sources, and what its answer says of them. Thread-safe. */
+public final class Freshness {
+  /**
+   * The mirrors at one snapshot.
+   *
+   * @param problemsBySource why each stale source is stale
+   */
+  public record Mirrors(long snapshot, Map<String, MirrorHead> headsBySource, Map<String, String> problemsBySource) {}
+
+  private final SortedMap<String, Instant> timesBySource = new TreeMap<>();
+  private volatile boolean requiresCurrentData;
+  private volatile @Nullable Mirrors mirrors;
+
+  /** Makes the snapshot include every transaction that an owner has committed by now. */
+  public void requireCurrentData() {
+    requiresCurrentData = true;
+  }
+
+  public boolean requiresCurrentData() {
+    return requiresCurrentData;
+  }
+
+  /** Returns null without live sources, and before the request has read its snapshot. */
+  public @Nullable Mirrors findMirrors() {
+    return mirrors;
+  }
+
+  /** A request that names the same snapshot then finds the same sources stale. */
+  public void setMirrors(@Nullable Mirrors newMirrors) {
+    mirrors = newMirrors;
+  }
+
+  public synchronized void recordSource(String sourceName, Instant freshAsOf) {
+    timesBySource.put(sourceName, freshAsOf);
+  }
+
+  /** Returns, for each live source of the answer, a time up to which it has all of its commits. */
+  public synchronized SortedMap<String, Instant> getTimesBySource() {
+    return new TreeMap<>(timesBySource);
+  }
+}
