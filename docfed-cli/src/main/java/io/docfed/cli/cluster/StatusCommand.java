@@ -1,5 +1,12 @@
 package io.docfed.cli.cluster;
 
+import io.docfed.cli.node.ClusterConfig;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import java.time.Duration;
+import io.docfed.mediator.live.LiveSourceStatus;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.cli.io.MediatorClient;
@@ -32,13 +39,46 @@ final class StatusCommand implements Callable<Integer> {
         cluster.waitUntilReady(cluster.getConfig().nodes(), new Progress("Waiting"));
       }
       List<NodeStatus> statuses = cluster.fetchStatuses(cluster.getConfig().nodes());
+      List<LiveSourceStatus> liveSources = fetchLiveSources(cluster);
       System.out.println(
-          json ? formatJson(cluster.getDirectory(), statuses) : formatTable(statuses));
+          json ? formatJson(cluster.getDirectory(), statuses, liveSources) : formatTable(statuses) + formatLiveSources(liveSources));
     }
     return 0;
   }
 
-  private static String formatJson(ClusterDirectory directory, List<NodeStatus> statuses) {
+  /** Returns none while the commit log is unavailable, which the nodes' states show. */
+  private static List<LiveSourceStatus> fetchLiveSources(LocalCluster cluster) throws IOException {
+    ClusterConfig config = cluster.getConfig();
+    if (config.federation().listLiveSources().isEmpty()) {
+      return List.of();
+    }
+    try (CommitLog log =
+        CommitLogs.connectAsFollower(config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
+      return LiveSourceStatus.readAll(config.federation(), log, Deadline.after(Duration.ofSeconds(2)));
+    } catch (DocfedException _) {
+      return List.of();
+    }
+  }
+
+  private static String formatLiveSources(List<LiveSourceStatus> sources) {
+    String format = "%n%-20s %-10s %-16s %-13s %s";
+    StringBuilder table = new StringBuilder();
+    if (!sources.isEmpty()) {
+      table.append("\n").append(format.formatted("LIVE SOURCE", "LAG MS", "RETAINED WAL", "INVALID ROWS", "STATE"));
+    }
+    for (LiveSourceStatus source : sources) {
+      table.append(
+          format.formatted(
+              source.source(),
+              Objects.toString(source.lagMs(), "-"),
+              source.retainedWalBytes(),
+              source.invalidRowCount(),
+              source.state() + (source.reason().isEmpty() ? "" : " (" + source.reason() + ")")));
+    }
+    return table.toString();
+  }
+
+  private static String formatJson(ClusterDirectory directory, List<NodeStatus> statuses, List<LiveSourceStatus> liveSources) {
     ObjectNode root = MediatorClient.createObject();
     ArrayNode entries = root.putArray("nodes");
     for (NodeStatus status : statuses) {
@@ -53,6 +93,17 @@ final class StatusCommand implements Callable<Integer> {
           .put("data_dir", directory.getNodeDirectory(node.getName()).toString())
           .put("state", status.state())
           .put("detail", status.detail());
+    }
+    for (LiveSourceStatus source : liveSources) {
+      root.withArrayProperty("live_sources")
+          .addObject()
+          .put("source", source.source())
+          .put("state", source.state())
+          .put("reason", source.reason())
+          .put("node", source.node())
+          .put("lag_ms", source.lagMs())
+          .put("retained_wal_bytes", source.retainedWalBytes())
+          .put("invalid_row_count", source.invalidRowCount());
     }
     return root.toPrettyString();
   }

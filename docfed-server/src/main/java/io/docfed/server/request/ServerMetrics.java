@@ -62,6 +62,10 @@ public final class ServerMetrics {
         .register(registry);
   }
 
+  public void registerLiveSourceGauge(String name, String sourceName, Supplier<Number> value) {
+    Gauge.builder("docfed.live." + name, value).tags("source", sourceName).register(registry);
+  }
+
   /** Registers a gauge for one replica of a materialized view. */
   public void registerViewGauge(
       String name, Topology.Node node, String viewName, Supplier<Number> value) {
@@ -73,7 +77,7 @@ public final class ServerMetrics {
   /** Removes the gauges of all source nodes and views, which belong to an earlier definition. */
   public void removeNodeGauges() {
     registry.getMeters().stream()
-        .filter(meter -> meter instanceof Gauge && meter.getId().getTag("node") != null)
+        .filter(meter -> meter instanceof Gauge && (meter.getId().getTag("node") != null || meter.getId().getTag("source") != null))
         .forEach(registry::remove);
   }
 

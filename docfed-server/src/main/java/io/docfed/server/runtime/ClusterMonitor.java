@@ -1,5 +1,9 @@
 package io.docfed.server.runtime;
 
+import java.util.function.Function;
+import com.google.common.collect.Lists;
+import io.docfed.mediator.live.LiveSourceStatus;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -29,16 +33,16 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
   /**
    * The cluster as this mediator sees it. {@code snapshot} is null while the log is unavailable.
    */
-  public record State(@Nullable Long snapshot, List<SourceNodeState> sourceNodes) {
+  public record State(@Nullable Long snapshot, List<SourceNodeState> sourceNodes, List<LiveSourceStatus> liveSources) {
     /** A reason can quote a document's id, which a user's policy may hide. */
     public State withoutReasons() {
-      return new State(snapshot, sourceNodes.stream().map(SourceNodeState::withoutReason).toList());
+      return new State(snapshot, sourceNodes.stream().map(SourceNodeState::withoutReason).toList(), Lists.transform(liveSources, LiveSourceStatus::withoutReason));
     }
 
     /** Request counts and lag depend on the documents that a row filter hides. */
     public State withoutCounters() {
       return new State(
-          snapshot, sourceNodes.stream().map(SourceNodeState::withoutCounters).toList());
+          snapshot, sourceNodes.stream().map(SourceNodeState::withoutCounters).toList(), Lists.transform(liveSources, LiveSourceStatus::withoutCounters));
     }
   }
 
@@ -83,7 +87,26 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
     return recentState.get();
   }
 
+  private void registerLiveGauge(
+      ServerMetrics metrics, String name, Source source, Function<LiveSourceStatus, @Nullable Number> value) {
+    metrics.registerLiveSourceGauge(
+        name,
+        source.name(),
+        () ->
+            get().liveSources().stream()
+                .filter(status -> status.source().equals(source.name()))
+                .findFirst()
+                .flatMap(status -> Optional.ofNullable(value.apply(status)))
+                .orElse(Double.NaN));
+  }
+
   public void registerGauges(ServerMetrics metrics) {
+    for (Source source : federation.listLiveSources()) {
+      registerLiveGauge(metrics, "streaming", source, status -> status.state().equals("streaming") ? 1 : 0);
+      registerLiveGauge(metrics, "lag.milliseconds", source, LiveSourceStatus::lagMs);
+      registerLiveGauge(metrics, "retained.wal.bytes", source, LiveSourceStatus::retainedWalBytes);
+      registerLiveGauge(metrics, "invalid.rows", source, LiveSourceStatus::invalidRowCount);
+    }
     for (int i = 0; i < sourcePeers.size(); i++) {
       int index = i;
       Supplier<SourceNodeState> state = () -> get().sourceNodes().get(index);
@@ -105,7 +128,16 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
             .toList();
     return new State(
         snapshot == null ? null : snapshot.number(),
-        probes.stream().map(CompletableFuture::join).toList());
+        probes.stream().map(CompletableFuture::join).toList(),
+        snapshot == null ? List.of() : probeLiveSources());
+  }
+
+  private List<LiveSourceStatus> probeLiveSources() {
+    try {
+      return LiveSourceStatus.readAll(federation, commitLog, Deadline.after(PROBE_TIMEOUT));
+    } catch (DocfedException _) {
+      return List.of();
+    }
   }
 
   private @Nullable Snapshot findSnapshot() {
