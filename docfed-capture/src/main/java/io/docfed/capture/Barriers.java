@@ -1,14 +1,14 @@
 package io.docfed.capture;
 
+import com.google.common.primitives.Longs;
+import io.docfed.commitlog.capture.LeaderTime;
 import io.docfed.source.capture.ChangeStream;
 import java.time.Duration;
 import java.util.HexFormat;
-import io.docfed.commitlog.capture.LeaderTime;
-import com.google.common.primitives.Longs;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The barriers of one session. A token is the session's random prefix and a growing number. */
 final class Barriers {
@@ -16,7 +16,8 @@ final class Barriers {
 
   private final CaptureEnvironment environment;
   private final ChangeStream stream;
-  private final String prefix = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + "/";
+  private final String prefix =
+      HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + "/";
 
   /** For each barrier that has not arrived, the time before it was emitted. */
   private final NavigableMap<Long, LeaderTime> timesByNumber = new TreeMap<>();
@@ -31,7 +32,8 @@ final class Barriers {
   }
 
   void emitIfDue() {
-    if (lastNumber == 0 || environment.clock().getAsLong() - lastEmissionNanos >= INTERVAL.toNanos()) {
+    if (lastNumber == 0
+        || environment.clock().getAsLong() - lastEmissionNanos >= INTERVAL.toNanos()) {
       emitBarrier();
     }
   }
@@ -44,7 +46,8 @@ final class Barriers {
 
   private void emitBarrier() {
     lastEmissionNanos = environment.clock().getAsLong();
-    timesByNumber.put(++lastNumber, environment.log().readHead(environment.lifetime()).mirrors().time());
+    timesByNumber.put(
+        ++lastNumber, environment.log().readHead(environment.lifetime()).mirrors().time());
     stream.emitBarrier(prefix + lastNumber);
   }
 
@@ -54,7 +57,8 @@ final class Barriers {
 
   /** Returns the time as of which the stream is complete, or null for another session's barrier. */
   @Nullable LeaderTime receiveBarrier(String token) {
-    Long number = token.startsWith(prefix) ? Longs.tryParse(token.substring(prefix.length())) : null;
+    Long number =
+        token.startsWith(prefix) ? Longs.tryParse(token.substring(prefix.length())) : null;
     if (number == null) {
       return null;
     }

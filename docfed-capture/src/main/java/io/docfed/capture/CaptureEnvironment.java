@@ -4,14 +4,14 @@ import io.docfed.capture.batch.Batch;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.source.capture.OwnerDatabase;
+import io.docfed.source.client.ShardWriter;
+import io.docfed.source.client.SourceClient;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongSupplier;
-import io.docfed.source.capture.OwnerDatabase;
-import java.nio.file.Path;
-import io.docfed.model.catalog.Shard;
-import io.docfed.source.client.ShardWriter;
-import io.docfed.model.catalog.Source;
-import io.docfed.source.client.SourceClient;
 
 /**
  * All that capture of one source reads and writes outside its own memory.
@@ -36,16 +36,20 @@ public record CaptureEnvironment(
    * @param inlineBytes a larger encoded difference is uploaded in chunks
    * @param pageRowCount the rows of one document and fragment in one read of the mirror
    */
-  public record Limits(Batch.Settings batch, long batchBytes, int inlineBytes, int chunkBytes, int pageRowCount) {
+  public record Limits(
+      Batch.Settings batch, long batchBytes, int inlineBytes, int chunkBytes, int pageRowCount) {
     public static Limits createDefault(Path temporaryDirectory) {
-      return new Limits(new Batch.Settings(temporaryDirectory, 16 << 20), 1 << 20, 2 << 20, 256 << 10, 512);
+      return new Limits(
+          new Batch.Settings(temporaryDirectory, 16 << 20), 1 << 20, 2 << 20, 256 << 10, 512);
     }
   }
 
   /** Returns the shards of the other versioned sources that may hold a header with the same id. */
   public List<Shard> listOtherPartitions() {
     return federation.getRootGroup().sources().contains(source)
-        ? federation.listOtherPartitions(source).stream().filter(shard -> !shard.source().readOnly()).toList()
+        ? federation.listOtherPartitions(source).stream()
+            .filter(shard -> !shard.source().readOnly())
+            .toList()
         : List.of();
   }
 }

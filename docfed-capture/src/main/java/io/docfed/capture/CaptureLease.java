@@ -1,23 +1,23 @@
 package io.docfed.capture;
 
+import io.docfed.capture.mirror.CaptureWriter;
+import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.capture.CaptureChunk;
 import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.CaptureStatus;
-import io.docfed.capture.mirror.CaptureWriter;
-import io.docfed.commitlog.Decision;
-import io.docfed.model.DocfedException;
-import java.time.Duration;
-import io.docfed.model.ErrorCode;
-import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.capture.LeaderTime;
-import java.util.List;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.capture.MirrorHead;
-import org.jspecify.annotations.Nullable;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One holder's chain of compare-and-sets on a source's state in the log. Once a request is rejected
@@ -29,7 +29,7 @@ final class CaptureLease {
   private final CaptureEnvironment environment;
   private final long holderId = ThreadLocalRandom.current().nextLong();
   private final MirrorHead initialHead;
-private final long definitionVersion;
+  private final long definitionVersion;
   private long sequence;
   private Checkpoint checkpoint;
   private LeaderTime freshAsOf;
@@ -40,21 +40,26 @@ private final long definitionVersion;
   private CaptureLease(CaptureEnvironment environment, CaptureState state, CaptureStatus status) {
     this.environment = environment;
     this.status = status;
-    initialHead = state.head(); definitionVersion = environment.log().readHead(environment.lifetime()).definitionVersion();
+    initialHead = state.head();
+    definitionVersion = environment.log().readHead(environment.lifetime()).definitionVersion();
     sequence = state.sequence();
     checkpoint = Checkpoint.decode(state.checkpoint());
     freshAsOf = state.head().freshAsOf();
   }
 
   /** Takes the lease, or throws if the state is outdated. */
-  static CaptureLease acquire(CaptureEnvironment environment, CaptureState state, CaptureStatus status) {
+  static CaptureLease acquire(
+      CaptureEnvironment environment, CaptureState state, CaptureStatus status) {
     CaptureLease lease = new CaptureLease(environment, state, status);
     lease.renew();
     return lease;
   }
 
   MirrorCondition readInitialCondition() {
-    return environment.log().getCaptureLog().readCondition(environment.source().name(), initialHead, environment.lifetime());
+    return environment
+        .log()
+        .getCaptureLog()
+        .readCondition(environment.source().name(), initialHead, environment.lifetime());
   }
 
   synchronized Checkpoint getCheckpoint() {
@@ -71,11 +76,14 @@ private final long definitionVersion;
   }
 
   void setRetainedBytes(long byteCount) {
-    status = new CaptureStatus(status.nodeName(), status.phase(), status.detail(), Math.max(0, byteCount));
+    status =
+        new CaptureStatus(
+            status.nodeName(), status.phase(), status.detail(), Math.max(0, byteCount));
   }
 
   synchronized void renewIfDue() {
-    if (isLost || environment.clock().getAsLong() - lastRequestNanos >= RENEWAL_INTERVAL.toNanos()) {
+    if (isLost
+        || environment.clock().getAsLong() - lastRequestNanos >= RENEWAL_INTERVAL.toNanos()) {
       renew();
     }
   }
@@ -90,20 +98,24 @@ private final long definitionVersion;
    * @param newFreshAsOf null if the mirror is known to be no fresher than before
    * @throws CaptureWriter.ConflictException if the lease is still held, and nothing was committed
    */
-  synchronized void commit(Checkpoint next, @Nullable LeaderTime newFreshAsOf, CaptureRequest.@Nullable Change change) {
+  synchronized void commit(
+      Checkpoint next, @Nullable LeaderTime newFreshAsOf, CaptureRequest.@Nullable Change change) {
     checkDecision(isLost ? new Decision.Aborted(0) : new Decision.Accepted(0));
     CaptureRequest request =
         new CaptureRequest(
             environment.source().name(),
             sequence,
             ThreadLocalRandom.current().nextLong(),
-            holderId, definitionVersion, next.encode(),
+            holderId,
+            definitionVersion,
+            next.encode(),
             status,
             Objects.requireNonNullElse(newFreshAsOf, freshAsOf),
             change);
     lastRequestNanos = environment.clock().getAsLong();
     isLost = true;
-    Decision decision = environment.log().getCaptureLog().commitCapture(request, environment.lifetime());
+    Decision decision =
+        environment.log().getCaptureLog().commitCapture(request, environment.lifetime());
     isLost = decision instanceof Decision.Aborted;
     checkDecision(decision);
     sequence++;
@@ -117,7 +129,8 @@ private final long definitionVersion;
 
   /** See {@link CaptureWriter.Uploader}. */
   void uploadChunk(ImportChunkId id, long checkedSnapshot, List<DocumentWrite> writes) {
-    CaptureChunk chunk = new CaptureChunk(environment.source().name(), holderId, id, checkedSnapshot, writes);
+    CaptureChunk chunk =
+        new CaptureChunk(environment.source().name(), holderId, id, checkedSnapshot, writes);
     checkDecision(environment.log().getCaptureLog().uploadChunk(chunk, environment.lifetime()));
   }
 
@@ -126,7 +139,9 @@ private final long definitionVersion;
       throw new CaptureWriter.ConflictException();
     }
     if (decision instanceof Decision.Aborted) {
-      throw new DocfedException(ErrorCode.VERSION_CONFLICT, "the capture lease of " + environment.source() + " has ended");
+      throw new DocfedException(
+          ErrorCode.VERSION_CONFLICT,
+          "the capture lease of " + environment.source() + " has ended");
     }
   }
 }

@@ -1,50 +1,74 @@
 package io.docfed.capture;
 
-import io.docfed.source.capture.CaptureProvider;
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
-import io.docfed.rpc.Credentials;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
-import java.util.Optional;
-import io.docfed.source.capture.OwnerDatabase;
-import java.nio.file.Path;
-import io.docfed.source.client.RemoteSources;
 import io.docfed.model.catalog.Source;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
-import static java.util.Objects.requireNonNull;
+import io.docfed.source.capture.CaptureProvider;
+import io.docfed.source.capture.OwnerDatabase;
+import io.docfed.source.client.RemoteSources;
+import java.nio.file.Path;
+import java.util.Optional;
 
-/** The {@link CaptureService} of one source node, with its own connections to the cluster. */
+/** The {@link CaptureService} of one source node, under one version of the cluster definition. */
 public final class CaptureNode implements AutoCloseable {
-  private final Transport transport;
+
   private final CommitLog log;
   private final RemoteSources sources;
   private final CaptureService service;
 
-  private CaptureNode(Federation federation, Topology topology, Topology.Node node, Credentials credentials, Path directory) {
+  private CaptureNode(
+      Federation federation,
+      Topology topology,
+      Topology.Node node,
+      Transport transport,
+      Path directory) {
     Source source = requireNonNull(federation.findSource(requireNonNull(node.source())));
     OwnerDatabase database = CaptureProvider.forSource(federation.getSchema(), source);
-    transport = new Transport(credentials, 1);
+
     log = CommitLogs.connectAsFollower(federation, topology, transport);
     sources = new RemoteSources(federation, topology, transport);
     CaptureEnvironment environment =
         new CaptureEnvironment(
-            federation, source, database, log, sources, sources,
-            CaptureEnvironment.Limits.createDefault(directory), System::nanoTime, Deadline.createUnlimited());
-    service = CaptureService.start(environment, node.name(), topology.getReplicas(source.name(), 0).size() > 1);
+            federation,
+            source,
+            database,
+            log,
+            sources,
+            sources,
+            CaptureEnvironment.Limits.createDefault(directory),
+            System::nanoTime,
+            Deadline.createUnlimited());
+    service =
+        CaptureService.start(
+            environment, node.name(), topology.getReplicas(source.name(), 0).size() > 1);
   }
 
   /**
    * Starts capture if the node is a replica of a live source's first shard. One stream serves all
    * shards of the source.
    *
+   * @param transport stays open until the caller has closed the result
    * @param directory holds temporary files, which are unlinked as soon as they are open
    */
   public static Optional<CaptureNode> startIfNeeded(
-      Federation federation, Topology topology, Topology.Node node, Credentials credentials, Path directory) {
-    boolean isNeeded = node.shardIndex() == 0 && federation.listLiveSources().stream().anyMatch(source -> source.name().equals(node.source()));
-    return isNeeded ? Optional.of(new CaptureNode(federation, topology, node, credentials, directory)) : Optional.empty();
+      Federation federation,
+      Topology topology,
+      Topology.Node node,
+      Transport transport,
+      Path directory) {
+    boolean isNeeded =
+        node.shardIndex() == 0
+            && federation.listLiveSources().stream()
+                .anyMatch(source -> source.name().equals(node.source()));
+    return isNeeded
+        ? Optional.of(new CaptureNode(federation, topology, node, transport, directory))
+        : Optional.empty();
   }
 
   @Override
@@ -52,6 +76,5 @@ public final class CaptureNode implements AutoCloseable {
     service.close();
     sources.close();
     log.close();
-    transport.close();
   }
 }

@@ -1,17 +1,17 @@
 package io.docfed.capture;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.CaptureStatus;
-import io.docfed.source.capture.ContinuityException;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.source.capture.ContinuityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import com.google.common.util.concurrent.Uninterruptibles;
 
 /**
  * Runs capture of one source on one of its nodes. The node whose lease the log records follows the
@@ -45,7 +45,8 @@ public final class CaptureService implements AutoCloseable {
   }
 
   /** Starts the service, which cancels the environment's lifetime when it is closed. */
-  public static CaptureService start(CaptureEnvironment environment, String nodeName, boolean hasStandby) {
+  public static CaptureService start(
+      CaptureEnvironment environment, String nodeName, boolean hasStandby) {
     CaptureService service = new CaptureService(environment, nodeName, hasStandby);
     service.captureThread.start();
     service.renewalThread.start();
@@ -69,10 +70,12 @@ public final class CaptureService implements AutoCloseable {
   }
 
   private void runSession(CaptureLease acquired) {
-    try (CaptureSession session = new CaptureSession(environment, acquired, resynchronizationReason)) {
+    try (CaptureSession session =
+        new CaptureSession(environment, acquired, resynchronizationReason)) {
       while (!environment.lifetime().isExpired()) {
         session.runStep();
-        if (acquired.getStatus().phase() == CaptureStatus.Phase.STREAMING && session.isPositionLogged()) {
+        if (acquired.getStatus().phase() == CaptureStatus.Phase.STREAMING
+            && session.isPositionLogged()) {
           resynchronizationReason = null;
           failureCount = 0;
           status = acquired.getStatus();
@@ -85,11 +88,19 @@ public final class CaptureService implements AutoCloseable {
     if (environment.lifetime().isExpired()) {
       return;
     }
-    String detail = failure instanceof DocfedException ? String.valueOf(failure.getMessage()) : failure.toString();
+    String detail =
+        failure instanceof DocfedException
+            ? String.valueOf(failure.getMessage())
+            : failure.toString();
     if (!detail.equals(status.detail())) {
-      LOG.warn("Capture of {} has stopped: {}", environment.source(), detail, failure instanceof DocfedException ? null : failure);
+      LOG.warn(
+          "Capture of {} has stopped: {}",
+          environment.source(),
+          detail,
+          failure instanceof DocfedException ? null : failure);
     }
-    status = new CaptureStatus(nodeName, CaptureStatus.Phase.CONNECTING, detail, status.retainedBytes());
+    status =
+        new CaptureStatus(nodeName, CaptureStatus.Phase.CONNECTING, detail, status.retainedBytes());
     CaptureLease current = lease;
     if (current != null) {
       current.setPhase(status.phase(), detail);
@@ -108,8 +119,14 @@ public final class CaptureService implements AutoCloseable {
     Deadline expiry = Deadline.createUnlimited();
     while (true) {
       CaptureState state =
-          environment.log().getCaptureLog().readStates(environment.lifetime()).getOrDefault(environment.source().name(), CaptureState.INITIAL);
-      if (state.sequence() == 0 || state.status().nodeName().equals(nodeName) || (state.sequence() == sequence && expiry.isExpired())) {
+          environment
+              .log()
+              .getCaptureLog()
+              .readStates(environment.lifetime())
+              .getOrDefault(environment.source().name(), CaptureState.INITIAL);
+      if (state.sequence() == 0
+          || state.status().nodeName().equals(nodeName)
+          || (state.sequence() == sequence && expiry.isExpired())) {
         return state;
       }
       if (state.sequence() != sequence) {

@@ -1,39 +1,40 @@
 package io.docfed.capture;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.docfed.capture.batch.Batch;
 import io.docfed.capture.mirror.BatchComparison;
+import io.docfed.capture.mirror.CaptureWriter;
+import io.docfed.capture.mirror.ChangeSink;
+import io.docfed.capture.mirror.LoadWriter;
+import io.docfed.capture.mirror.MirrorReader;
 import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureStatus;
-import io.docfed.capture.mirror.CaptureWriter;
-import io.docfed.source.capture.ChangeEvent;
-import io.docfed.capture.mirror.ChangeSink;
-import io.docfed.source.capture.ChangeStream;
-import java.util.stream.Collectors;
+import io.docfed.commitlog.capture.InvalidRow;
+import io.docfed.commitlog.capture.LeaderTime;
+import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.protocol.CommitRecord;
-import io.docfed.source.capture.ContinuityException;
 import io.docfed.model.DocfedException;
-import io.docfed.model.id.DocumentId;
-import java.time.Duration;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
-import io.docfed.commitlog.capture.InvalidRow;
-import com.google.common.collect.Iterators;
-import io.docfed.commitlog.capture.LeaderTime;
-import com.google.common.collect.Lists;
-import io.docfed.capture.mirror.LoadWriter;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.docfed.commitlog.capture.MirrorCondition;
-import io.docfed.capture.mirror.MirrorReader;
-import org.jspecify.annotations.Nullable;
+import io.docfed.source.capture.ChangeEvent;
+import io.docfed.source.capture.ChangeStream;
+import io.docfed.source.capture.ContinuityException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
-import com.google.common.collect.Sets;
-import io.docfed.model.catalog.Shard;
 import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows one stream under one lease. It starts no thread and reads no clock of its own, so a
@@ -75,7 +76,10 @@ final class CaptureSession implements AutoCloseable {
    *
    * @param resynchronizationReason null to continue at the log's position, if it has one
    */
-  CaptureSession(CaptureEnvironment environment, CaptureLease lease, @Nullable String resynchronizationReason) {
+  CaptureSession(
+      CaptureEnvironment environment,
+      CaptureLease lease,
+      @Nullable String resynchronizationReason) {
     this.environment = environment;
     this.lease = lease;
     hasOtherPartitions = !environment.listOtherPartitions().isEmpty();
@@ -91,10 +95,13 @@ final class CaptureSession implements AutoCloseable {
     }
     stream =
         isPositionLogged
-            ? environment.database().resumeStream(checkpoint.clusterId(), position, environment.lifetime())
+            ? environment
+                .database()
+                .resumeStream(checkpoint.clusterId(), position, environment.lifetime())
             : environment.database().createStream(checkpoint.clusterId(), environment.lifetime());
     if (isScanning) {
-      lease.setPhase(lease.getStatus().phase(), Objects.requireNonNullElse(resynchronizationReason, ""));
+      lease.setPhase(
+          lease.getStatus().phase(), Objects.requireNonNullElse(resynchronizationReason, ""));
     }
     barriers = new Barriers(environment, stream);
     batch = new Batch(environment.limits().batch(), isScanning);
@@ -143,7 +150,8 @@ final class CaptureSession implements AutoCloseable {
   }
 
   private void receiveEvents() {
-    long waitNanos = isScanning ? 0 : isCommittable() ? getNanosUntil(nextCommitNanos) : MAX_POLL_NANOS;
+    long waitNanos =
+        isScanning ? 0 : isCommittable() ? getNanosUntil(nextCommitNanos) : MAX_POLL_NANOS;
     Duration timeout = Duration.ofNanos(Math.clamp(waitNanos, 0, MAX_POLL_NANOS));
     for (int eventCount = 1; ; eventCount++) {
       ChangeEvent event = stream.pollEvent(eventCount == 1 ? timeout : Duration.ZERO);
@@ -151,7 +159,9 @@ final class CaptureSession implements AutoCloseable {
         return;
       }
       applyEvent(event);
-      boolean isFull = batch.getByteCount() >= environment.limits().batchBytes() || eventCount >= MAX_EVENTS_PER_STEP / 2;
+      boolean isFull =
+          batch.getByteCount() >= environment.limits().batchBytes()
+              || eventCount >= MAX_EVENTS_PER_STEP / 2;
       if (eventCount == MAX_EVENTS_PER_STEP || (isFull && isCommittable())) {
         return;
       }
@@ -203,14 +213,17 @@ final class CaptureSession implements AutoCloseable {
     freshAsOf = null;
     knownSharedIds = IdList.EMPTY;
     MirrorCondition condition = state.condition();
-    if (condition.hasUnlistedRows() && condition.invalidRows().size() <= MirrorCondition.MAX_INVALID_ROWS / 2) {
-      throw new ContinuityException("there were too many invalid rows to list, and most of the listed ones have changed");
+    if (condition.hasUnlistedRows()
+        && condition.invalidRows().size() <= MirrorCondition.MAX_INVALID_ROWS / 2) {
+      throw new ContinuityException(
+          "there were too many invalid rows to list, and most of the listed ones have changed");
     }
   }
 
   /** Keeps the batch, which may hold a long scan, while a mirror's nodes are unreachable. */
   private void postponeCommit(DocfedException failure) {
-    if (failure.getCode() != ErrorCode.SOURCE_UNREACHABLE && failure.getCode() != ErrorCode.TIMEOUT) {
+    if (failure.getCode() != ErrorCode.SOURCE_UNREACHABLE
+        && failure.getCode() != ErrorCode.TIMEOUT) {
       throw failure;
     }
     if (lease.isLost() || environment.lifetime().isExpired()) {
@@ -223,7 +236,9 @@ final class CaptureSession implements AutoCloseable {
     nextCommitNanos = environment.clock().getAsLong() + RETRY_DELAY_NANOS;
   }
 
-  /** Returns the documents that the batch lacks rows of. If there are none, it has been committed. */
+  /**
+   * Returns the documents that the batch lacks rows of. If there are none, it has been committed.
+   */
   private IdList compareAndCommit() {
     boolean isFirstLoad = isFirstLoad();
     if (batch.isEmpty() && state.condition().isAvailable()) {
@@ -241,11 +256,20 @@ final class CaptureSession implements AutoCloseable {
             : new CaptureWriter(
                 environment,
                 lease::uploadChunk,
-                batch.isFullScan() ? "resynchronized with its database; earlier changes may be missing" : "changed in its database");
+                batch.isFullScan()
+                    ? "resynchronized with its database; earlier changes may be missing"
+                    : "changed in its database");
     boolean isCommitted = false;
     try {
       BatchComparison.Result result =
-          new BatchComparison(environment.source(), batch, mirror, sink, state, hasOtherPartitions && !isFirstLoad, knownSharedIds)
+          new BatchComparison(
+                  environment.source(),
+                  batch,
+                  mirror,
+                  sink,
+                  state,
+                  hasOtherPartitions && !isFirstLoad,
+                  knownSharedIds)
               .compareRows();
       if (result.incompleteIds().isEmpty()) {
         commitResult(result, sink.finish(), !isFirstLoad || !hasOtherPartitions);
@@ -257,15 +281,19 @@ final class CaptureSession implements AutoCloseable {
     }
   }
 
-  private void commitResult(BatchComparison.Result result, CommitRecord.@Nullable Body body, boolean isAvailable) {
+  private void commitResult(
+      BatchComparison.Result result, CommitRecord.@Nullable Body body, boolean isAvailable) {
     MirrorCondition condition = result.state().condition().withAvailability(isAvailable);
     boolean changesCondition = isFirstLoad() || !condition.equals(state.condition());
-    BatchComparison.State next = new BatchComparison.State(condition, result.state().hasHiddenItems());
+    BatchComparison.State next =
+        new BatchComparison.State(condition, result.state().hasHiddenItems());
     CaptureRequest.Change change =
         body == null && !changesCondition
             ? null
             : new CaptureRequest.Change(
-                Objects.requireNonNullElseGet(body, this::createFence), result.checkedSnapshot(), changesCondition ? condition : null);
+                Objects.requireNonNullElseGet(body, this::createFence),
+                result.checkedSnapshot(),
+                changesCondition ? condition : null);
     lease.setPhase(isAvailable ? CaptureStatus.Phase.STREAMING : CaptureStatus.Phase.LOADING, "");
     lease.commit(createCheckpoint(next), freshAsOf, change);
     if (changesCondition) {
@@ -282,13 +310,20 @@ final class CaptureSession implements AutoCloseable {
   private CommitRecord.Body createFence() {
     return new CommitRecord.Fence(
         "",
-        environment.federation().getShards(environment.source()).stream().map(Shard::getName).collect(Collectors.toSet()),
+        environment.federation().getShards(environment.source()).stream()
+            .map(Shard::getName)
+            .collect(Collectors.toSet()),
         IdRange.empty(environment.federation().getSchema().identityType()));
   }
 
   private void logNewInvalidRows(MirrorCondition condition) {
-    for (InvalidRow row : Sets.difference(Set.copyOf(condition.invalidRows()), Set.copyOf(state.condition().invalidRows()))) {
-      LOG.warn("Document {} has an invalid row: {}", Objects.requireNonNullElse(row.key().id(), row.key().unmappedText()), row.problem());
+    for (InvalidRow row :
+        Sets.difference(
+            Set.copyOf(condition.invalidRows()), Set.copyOf(state.condition().invalidRows()))) {
+      LOG.warn(
+          "Document {} has an invalid row: {}",
+          Objects.requireNonNullElse(row.key().id(), row.key().unmappedText()),
+          row.problem());
     }
   }
 
@@ -297,7 +332,9 @@ final class CaptureSession implements AutoCloseable {
    * commit, so no further id can become shared.
    */
   private void withholdSharedIds(MirrorReader mirror) {
-    knownSharedIds = IdList.unionAll(Lists.newArrayList(Iterators.transform(mirror.listIdPages(), mirror::findSharedIds)));
+    knownSharedIds =
+        IdList.unionAll(
+            Lists.newArrayList(Iterators.transform(mirror.listIdPages(), mirror::findSharedIds)));
     for (DocumentId id : knownSharedIds) {
       batch.touchHeader(id, environment.source().views().getFirst().fields());
     }
@@ -307,7 +344,10 @@ final class CaptureSession implements AutoCloseable {
   private void retrySharedIds() {
     IdList ids =
         IdList.copyOf(
-            state.condition().invalidRows().stream().filter(InvalidRow::hasSharedId).map(row -> requireNonNull(row.key().id())).toList());
+            state.condition().invalidRows().stream()
+                .filter(InvalidRow::hasSharedId)
+                .map(row -> requireNonNull(row.key().id()))
+                .toList());
     if (ids.isEmpty()) {
       return;
     }

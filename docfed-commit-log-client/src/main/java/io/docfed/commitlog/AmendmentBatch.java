@@ -8,10 +8,12 @@ import java.util.List;
  *
  * @param readSnapshot the snapshot at which the document was read
  */
-public record AmendmentBatch(DocumentId documentId, long readSnapshot, List<Member> members, boolean checksVersion) {
+public record AmendmentBatch(
+    DocumentId documentId, long readSnapshot, List<Member> members, boolean checksVersion) {
   public AmendmentBatch(DocumentId documentId, long readSnapshot, List<Member> members) {
     this(documentId, readSnapshot, members, true);
   }
+
   /** One amendment, with the {@link LogHead#epoch} that its request read first. */
   public record Member(AmendmentInfo info, long epoch, List<ChangePart> parts) {}
 
@@ -21,7 +23,9 @@ public record AmendmentBatch(DocumentId documentId, long readSnapshot, List<Memb
         .map(
             member ->
                 new TransactionRequest(
-                    readSnapshot, member.epoch(), checksVersion,
+                    readSnapshot,
+                    member.epoch(),
+                    checksVersion,
                     List.of(new DocumentWrite(documentId, member.info(), member.parts()))))
         .toList();
   }

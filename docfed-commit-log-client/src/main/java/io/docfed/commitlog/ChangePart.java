@@ -55,7 +55,8 @@ public sealed interface ChangePart {
       case 0 -> new Chunk(shardName, input.readVarLong(), input.readVarLong());
       case 1 -> new Inline(shardName, input.readByteArray());
       case 2 -> new Captured(ImportChunkId.read(input), DocumentId.read(input));
-      default -> throw new IllegalArgumentException("unknown tag of a change at shard " + shardName);
+      default ->
+          throw new IllegalArgumentException("unknown tag of a change at shard " + shardName);
     };
   }
 

@@ -1,12 +1,12 @@
 package io.docfed.commitlog;
 
-import org.jspecify.annotations.Nullable;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** A committed entry of the log. */
 public sealed interface Commit {
@@ -24,12 +24,14 @@ public sealed interface Commit {
     return List.of();
   }
 
-  /** Returns a range of ids that the commit may change without listing them, or null. */
-  default @Nullable IdRange findUnlistedIds() {
+  /**
+   * Returns whether the commit changes ids without listing them, in a range that passes the test.
+   */
+  default boolean changesUnlistedIds(Predicate<IdRange> isRelevant) {
     return switch (this) {
-      case Import imported -> imported.idBounds();
-      case BulkCapture capture -> capture.idBounds();
-      default -> null;
+      case Import imported -> isRelevant.test(imported.idBounds());
+      case BulkCapture capture -> isRelevant.test(capture.idBounds());
+      default -> false;
     };
   }
 
@@ -59,7 +61,11 @@ public sealed interface Commit {
    * @param changes those at the reader's shard, or at all. Iteration reads them from the log
    */
   record BulkCapture(
-      LogPosition position, Instant time, String sourceName, IdRange idBounds, Iterable<ShardChange> changes)
+      LogPosition position,
+      Instant time,
+      String sourceName,
+      IdRange idBounds,
+      Iterable<ShardChange> changes)
       implements DocumentChanges {
     @Override
     public List<Amendment> amendments() {

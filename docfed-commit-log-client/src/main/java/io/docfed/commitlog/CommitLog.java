@@ -1,9 +1,9 @@
 package io.docfed.commitlog;
 
 import io.docfed.commitlog.capture.CaptureLog;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;

@@ -18,4 +18,5 @@ public record LogHead(
     long horizon,
     long epoch,
     long metadataVersion,
-    long definitionVersion, MirrorHeads mirrors) {}
+    long definitionVersion,
+    MirrorHeads mirrors) {}

@@ -9,13 +9,15 @@ import java.util.List;
  *
  * @param readSnapshot the snapshot at which the documents were read
  * @param epoch the {@link LogHead#epoch} that the request read first
- * @param checksVersion whether an update also conflicts with a captured change that neither
- *     inserts nor deletes the header. A create and a drop always do
+ * @param checksVersion whether an update also conflicts with a captured change that neither inserts
+ *     nor deletes the header. A create and a drop always do
  */
-public record TransactionRequest(long readSnapshot, long epoch, boolean checksVersion, List<DocumentWrite> writes) {
+public record TransactionRequest(
+    long readSnapshot, long epoch, boolean checksVersion, List<DocumentWrite> writes) {
   public TransactionRequest(long readSnapshot, long epoch, List<DocumentWrite> writes) {
     this(readSnapshot, epoch, true, writes);
   }
+
   public TransactionRequest {
     checkArgument(
         writes.stream().map(write -> write.info().amendmentId()).distinct().count() == 1,

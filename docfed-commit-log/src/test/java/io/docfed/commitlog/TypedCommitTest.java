@@ -157,8 +157,6 @@ class TypedCommitTest {
         .isEqualTo(new Decision.Accepted(4));
   }
 
-  
-
   private Decision commitDefinition(long version, int content) {
     return log.commitDefinition(
         version, new byte[] {(byte) content}, DefinitionPrecondition.NONE, NO_DEADLINE);

@@ -1,6 +1,5 @@
 package io.docfed.mediator;
 
-import io.docfed.mediator.live.LiveSources;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.CommitLog;
@@ -8,10 +7,10 @@ import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.amendment.AmendmentService;
 import io.docfed.mediator.amendment.VersionOverlay;
+import io.docfed.mediator.live.LiveSources;
 import io.docfed.mediator.load.Importer;
 import io.docfed.mediator.query.QueryEngine;
 import io.docfed.mediator.query.QueryService;
-import io.docfed.mediator.query.SnapshotProvider;
 import io.docfed.mediator.search.FederatedReaderFactory;
 import io.docfed.mediator.search.ViewAccess;
 import io.docfed.model.Deadline;
@@ -36,7 +35,7 @@ public final class Mediator implements AutoCloseable {
   private final Path temporaryDirectory;
   private final FederatedReaderFactory readers;
   private final LiveSources liveSources;
-private final QueryService engine;
+  private final QueryService engine;
 
   private final AmendmentCoordinator amendments;
 
@@ -75,11 +74,17 @@ private final QueryService engine;
     liveSources = new LiveSources(federation, commitLog);
     engine =
         new QueryEngine(
-            federation.getSchema(), liveSources.guardReaders(readers), liveSources, settings.cursorKey(), temporaryDirectory);
+            federation.getSchema(),
+            liveSources.guardReaders(readers),
+            liveSources,
+            settings.cursorKey(),
+            temporaryDirectory);
 
     amendments =
         new AmendmentCoordinator(
-            federation, liveSources.guardClient(reader), sources.writer(),
+            federation,
+            liveSources.guardClient(reader),
+            sources.writer(),
             commitLog,
             peers,
             sources.views()::predictLocation);

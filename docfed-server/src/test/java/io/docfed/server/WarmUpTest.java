@@ -71,7 +71,9 @@ class WarmUpTest {
         new ClusterMonitor.State(
             1L,
             Stream.of(sourceStates.split(" "))
-                .map(name -> new ClusterMonitor.SourceNodeState("n", "s", 0, name, "", 0L, 0L, 0L)).toList(), List.of());
+                .map(name -> new ClusterMonitor.SourceNodeState("n", "s", 0, name, "", 0L, 0L, 0L))
+                .toList(),
+            List.of());
     List<Optional<Duration>> readyTimes =
         Stream.of(viewReadySeconds.split(" "))
             .map(text -> Optional.ofNullable(Longs.tryParse(text)).map(Duration::ofSeconds))

@@ -1,20 +1,21 @@
 package io.docfed.capture.batch;
 
-import io.docfed.source.capture.CapturedRow;
-import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import io.docfed.model.change.RowKey;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
+import io.docfed.source.capture.CapturedRow;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Iterator;
-import com.google.common.collect.Iterators;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import io.docfed.model.value.Row;
-import io.docfed.model.change.RowKey;
-import io.docfed.model.schema.Schema;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
 
 /**
  * The newest state of each row that has changed since the mirror's last commit. The rows of a full
@@ -80,8 +81,10 @@ public final class Batch implements AutoCloseable {
 
   /** Makes a comparison decide about a header again, as after an update that changes no field. */
   public void touchHeader(DocumentId id, List<Field> fields) {
-    Set<Integer> omittedFields = fields.stream().map(Field::index).filter(index -> index > 0).collect(Collectors.toSet());
-    RowState unchanged = new RowState(new CapturedRow(Row.of(), omittedFields, Map.of()), false, false);
+    Set<Integer> omittedFields =
+        fields.stream().map(Field::index).filter(index -> index > 0).collect(Collectors.toSet());
+    RowState unchanged =
+        new RowState(new CapturedRow(Row.of(), omittedFields, Map.of()), false, false);
     // Below the changes, so that it leaves a header that has an event as it is.
     if (!replacesFragment(Schema.HEADER_INDEX)) {
       scannedRows.put(RowKey.ofHeader(id), unchanged);

@@ -33,6 +33,9 @@ public record RowState(@Nullable CapturedRow row, boolean isReplacement, boolean
   }
 
   static RowState read(ByteReader input) {
-    return new RowState(input.readBoolean() ? CapturedRow.read(input) : null, input.readBoolean(), input.readBoolean());
+    return new RowState(
+        input.readBoolean() ? CapturedRow.read(input) : null,
+        input.readBoolean(),
+        input.readBoolean());
   }
 }

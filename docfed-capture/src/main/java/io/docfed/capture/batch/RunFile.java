@@ -1,21 +1,21 @@
 package io.docfed.capture.batch;
 
-import java.util.zip.CRC32C;
 import com.google.common.collect.AbstractIterator;
-import java.nio.ByteBuffer;
+import io.docfed.model.change.RowKey;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.docfed.model.change.RowKey;
 import java.util.SortedMap;
-import java.nio.file.StandardOpenOption;
-import java.io.UncheckedIOException;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A temporary file of sorted runs. A run is a sequence of checksummed blocks of entries. */
 final class RunFile implements AutoCloseable {
@@ -113,9 +113,15 @@ final class RunFile implements AutoCloseable {
   private byte[] readBlock(long position) {
     try {
       ByteBuffer header = readBytes(position, BLOCK_HEADER_BYTES);
-      byte[] block = readBytes(position + BLOCK_HEADER_BYTES, Math.clamp(header.getInt(), 0, (int) Math.min(Integer.MAX_VALUE, size - position))).array();
+      byte[] block =
+          readBytes(
+                  position + BLOCK_HEADER_BYTES,
+                  Math.clamp(
+                      header.getInt(), 0, (int) Math.min(Integer.MAX_VALUE, size - position)))
+              .array();
       if (header.getInt() != computeChecksum(block, block.length)) {
-        throw new IOException("the temporary file of a batch has a corrupt block at offset " + position);
+        throw new IOException(
+            "the temporary file of a batch has a corrupt block at offset " + position);
       }
       return block;
     } catch (IOException e) {
@@ -127,7 +133,8 @@ final class RunFile implements AutoCloseable {
     ByteBuffer buffer = ByteBuffer.allocate(length);
     while (buffer.hasRemaining()) {
       if (channel.read(buffer, position + buffer.position()) < 0) {
-        throw new IOException("the temporary file of a batch ends before offset " + (position + length));
+        throw new IOException(
+            "the temporary file of a batch ends before offset " + (position + length));
       }
     }
     return buffer.flip();

@@ -1,22 +1,25 @@
 package io.docfed.capture.batch;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import io.docfed.model.change.RowKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
-import com.google.common.collect.Iterators;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.PeekingIterator;
-import io.docfed.model.change.RowKey;
 import java.util.Set;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
-/** A sorted map in which a later state of a key is merged over the earlier ones. It spills to disk. */
+/**
+ * A sorted map in which a later state of a key is merged over the earlier ones. It spills to disk.
+ */
 final class SortedRows implements AutoCloseable {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
 
@@ -42,7 +45,8 @@ final class SortedRows implements AutoCloseable {
 
   void put(RowKey key, RowState state) {
     newest.merge(key, state, (earlier, later) -> later.mergeOver(earlier));
-    heapBytes += ENTRY_OVERHEAD_BYTES + (state.row() == null ? 0 : state.row().values().estimateBytes());
+    heapBytes +=
+        ENTRY_OVERHEAD_BYTES + (state.row() == null ? 0 : state.row().values().estimateBytes());
     if (heapBytes > settings.maxHeapBytes()) {
       spill();
     }
@@ -85,18 +89,23 @@ final class SortedRows implements AutoCloseable {
   }
 
   /** Returns one entry for each key of the layers, in key order. */
-  static Iterator<Map.Entry<RowKey, RowState>> mergeLayers(List<Iterator<Map.Entry<RowKey, RowState>>> layers) {
+  static Iterator<Map.Entry<RowKey, RowState>> mergeLayers(
+      List<Iterator<Map.Entry<RowKey, RowState>>> layers) {
     if (layers.size() == 1) {
       return layers.getFirst();
     }
     List<Iterator<RankedEntry>> ranked = new ArrayList<>();
     for (Iterator<Map.Entry<RowKey, RowState>> layer : layers) {
       int rank = ranked.size();
-      ranked.add(Iterators.transform(layer, entry -> new RankedEntry(entry.getKey(), entry.getValue(), rank)));
+      ranked.add(
+          Iterators.transform(
+              layer, entry -> new RankedEntry(entry.getKey(), entry.getValue(), rank)));
     }
     PeekingIterator<RankedEntry> entries =
         Iterators.peekingIterator(
-            Iterators.mergeSorted(ranked, Comparator.comparing(RankedEntry::key).thenComparingInt(RankedEntry::rank)));
+            Iterators.mergeSorted(
+                ranked,
+                Comparator.comparing(RankedEntry::key).thenComparingInt(RankedEntry::rank)));
     return new AbstractIterator<>() {
       @Override
       protected Map.@Nullable Entry<RowKey, RowState> computeNext() {

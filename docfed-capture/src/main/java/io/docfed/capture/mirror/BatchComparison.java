@@ -1,33 +1,34 @@
 package io.docfed.capture.mirror;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.docfed.capture.batch.Batch;
+import io.docfed.capture.batch.RowState;
+import io.docfed.commitlog.ShardChange;
 import io.docfed.commitlog.capture.CaptureRequest;
+import io.docfed.commitlog.capture.MirrorCondition;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.RowKey;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.value.Row;
+import io.docfed.model.value.Values;
 import io.docfed.source.capture.CapturedRow;
 import java.util.Collections;
 import java.util.Comparator;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.subquery.FieldFilter;
-import io.docfed.model.catalog.FragmentView;
-import io.docfed.model.id.IdList;
 import java.util.Iterator;
-import com.google.common.collect.Iterators;
 import java.util.List;
 import java.util.Map;
-import io.docfed.commitlog.capture.MirrorCondition;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import com.google.common.collect.PeekingIterator;
-import io.docfed.model.value.Row;
-import io.docfed.model.change.RowChange;
-import io.docfed.model.change.RowKey;
-import io.docfed.capture.batch.RowState;
-import io.docfed.model.schema.Schema;
-import io.docfed.commitlog.ShardChange;
-import io.docfed.model.catalog.Source;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import io.docfed.model.value.Values;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a batch and the mirror. It decides which rows the mirror holds afterwards: the
@@ -80,7 +81,13 @@ public final class BatchComparison {
    * @param knownSharedIds the batch's headers to withhold although the mirror has them
    */
   public BatchComparison(
-      Source source, Batch batch, MirrorReader mirror, ChangeSink sink, State state, boolean checksNewIds, IdList knownSharedIds) {
+      Source source,
+      Batch batch,
+      MirrorReader mirror,
+      ChangeSink sink,
+      State state,
+      boolean checksNewIds,
+      IdList knownSharedIds) {
     this.source = source;
     this.batch = batch;
     this.mirror = mirror;
@@ -89,29 +96,37 @@ public final class BatchComparison {
     this.knownSharedIds = knownSharedIds;
     initialState = state;
     hidesItems = !source.getHeaderSelection().isEmpty() && source.views().size() > 1;
-    invalidRows = new InvalidRows(batch.isFullScan() ? MirrorCondition.NOT_LOADED : state.condition());
+    invalidRows =
+        new InvalidRows(batch.isFullScan() ? MirrorCondition.NOT_LOADED : state.condition());
     hasHiddenItems = state.hasHiddenItems() && !batch.isFullScan();
     rows = Iterators.peekingIterator(batch.listRows());
   }
 
   public Result compareRows() {
     if (batch.replacesFragment(Schema.HEADER_INDEX) && !batch.isFullScan()) {
-      hasHiddenItems |= invalidRows.removeRows(key -> key.isHeader() || (hidesItems && key.id() != null));
+      hasHiddenItems |=
+          invalidRows.removeRows(key -> key.isHeader() || (hidesItems && key.id() != null));
     }
     invalidRows.removeRows(key -> batch.replacesFragment(key.fragmentIndex()));
     while (rows.hasNext() && rows.peek().getKey().id() == null) {
       Map.Entry<RowKey, RowState> entry = rows.next();
       var _ = resolveRow(entry.getKey(), entry.getValue(), null, findView(entry.getKey()));
     }
-    Iterators.partition(listIds(), DOCUMENTS_PER_FETCH).forEachRemaining(ids -> compareDocuments(IdList.copyOf(ids)));
+    Iterators.partition(listIds(), DOCUMENTS_PER_FETCH)
+        .forEachRemaining(ids -> compareDocuments(IdList.copyOf(ids)));
     return new Result(
-        new State(invalidRows.toCondition(initialState.condition().isAvailable()), hasHiddenItems && hidesItems),
+        new State(
+            invalidRows.toCondition(initialState.condition().isAvailable()),
+            hasHiddenItems && hidesItems),
         incompleteIds.build(),
         firstCheckedSnapshot);
   }
 
   private FragmentView findView(RowKey key) {
-    return source.views().stream().filter(view -> view.fragment().index() == key.fragmentIndex()).findFirst().orElseThrow();
+    return source.views().stream()
+        .filter(view -> view.fragment().index() == key.fragmentIndex())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns the distinct ids of the documents that the batch may change, in ascending order. */
@@ -120,7 +135,10 @@ public final class BatchComparison {
         Iterators.peekingIterator(
             batch.replacesAnyFragment()
                 ? Iterators.mergeSorted(
-                    List.of(batch.listIds(), Iterators.concat(Iterators.transform(mirror.listIdPages(), IdList::iterator))),
+                    List.of(
+                        batch.listIds(),
+                        Iterators.concat(
+                            Iterators.transform(mirror.listIdPages(), IdList::iterator))),
                     Comparator.<DocumentId>naturalOrder())
                 : batch.listIds());
     return Iterators.transform(
@@ -175,20 +193,26 @@ public final class BatchComparison {
       boolean wasInvalid = invalidRows.containsKey(key);
       after = resolveRow(key, state, before, view);
       if (after != null && isSharedId(id, before == null)) {
-        String problem = "source %s has a document whose id another partition holds too".formatted(source);
+        String problem =
+            "source %s has a document whose id another partition holds too".formatted(source);
         invalidRows.addRow(key, CapturedRow.of(after), view.fields(), problem, true);
         after = null;
       }
       if (after == null) {
         hasHiddenItems |= wasInvalid && !invalidRows.containsKey(key);
-      } else if (before == null && hidesItems && !batch.isFullScan() && !state.includesItems() && (hasHiddenItems || wasInvalid)) {
+      } else if (before == null
+          && hidesItems
+          && !batch.isFullScan()
+          && !state.includesItems()
+          && (hasHiddenItems || wasInvalid)) {
         incompleteIds.add(id);
       }
     }
     if (after != null && view.fields().contains(Schema.VERSION_FIELD)) {
       Object version = before == null ? null : before.get(Schema.VERSION_FIELD);
       boolean isUnchanged = after.with(Schema.VERSION_FIELD, version).equals(before);
-      after = isUnchanged ? before : after.with(Schema.VERSION_FIELD, ShardChange.UNASSIGNED_VERSION);
+      after =
+          isUnchanged ? before : after.with(Schema.VERSION_FIELD, ShardChange.UNASSIGNED_VERSION);
     }
     addChange(id, view, before, after);
     return after != null;
@@ -215,7 +239,8 @@ public final class BatchComparison {
   }
 
   /** Deletes the cursor's items below endKey, or all for null. */
-  private void deleteItems(DocumentId id, FragmentView view, RowCursor cursor, @Nullable Object endKey) {
+  private void deleteItems(
+      DocumentId id, FragmentView view, RowCursor cursor, @Nullable Object endKey) {
     for (Row row = cursor.peekRow();
         row != null && (endKey == null || Values.compare(row.getKey(), endKey) < 0);
         row = cursor.peekRow()) {
@@ -246,13 +271,15 @@ public final class BatchComparison {
     }
     hasItems |= !isReplaced && (storedItemCount > deletedItemCount || cursor.peekRow() != null);
     deleteItems(id, view, cursor, null);
-    hasItems |= invalidRows.removeRows(key -> key.fragmentIndex() == fragmentIndex && id.equals(key.id()));
+    hasItems |=
+        invalidRows.removeRows(key -> key.fragmentIndex() == fragmentIndex && id.equals(key.id()));
     // The items of an invalid header are read again in any case.
     hasHiddenItems |= hasItems && !invalidRows.containsKey(RowKey.ofHeader(id));
   }
 
   /** Returns the row that the mirror holds afterwards, or null, and lists an invalid one. */
-  private @Nullable Row resolveRow(RowKey key, RowState state, @Nullable Row stored, FragmentView view) {
+  private @Nullable Row resolveRow(
+      RowKey key, RowState state, @Nullable Row stored, FragmentView view) {
     invalidRows.removeRow(key);
     CapturedRow row = state.row();
     if (row == null) {
@@ -271,13 +298,15 @@ public final class BatchComparison {
       return stored;
     }
     if (!row.problemsByField().isEmpty()) {
-      invalidRows.addRow(key, row, view.fields(), Collections.min(row.problemsByField().values()), false);
+      invalidRows.addRow(
+          key, row, view.fields(), Collections.min(row.problemsByField().values()), false);
       return null;
     }
     return row.values();
   }
 
-  private void addChange(DocumentId id, FragmentView view, @Nullable Row before, @Nullable Row after) {
+  private void addChange(
+      DocumentId id, FragmentView view, @Nullable Row before, @Nullable Row after) {
     if (!Objects.equals(before, after) && incompleteIds.size() == 0) {
       sink.addChange(id, new RowChange(view.fragment().index(), before, after), checkedSnapshot);
     }

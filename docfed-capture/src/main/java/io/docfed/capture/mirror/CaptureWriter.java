@@ -1,30 +1,33 @@
 package io.docfed.capture.mirror;
 
-import io.docfed.commitlog.DocumentWrite;
-import io.docfed.commitlog.AmendmentInfo;
-import java.util.ArrayList;
-import io.docfed.capture.CaptureEnvironment;
-import io.docfed.commitlog.capture.CaptureRequest;
-import io.docfed.commitlog.ChangePart;
-import io.docfed.commitlog.protocol.CommitRecord;
-import io.docfed.model.change.DocumentChange;
-import io.docfed.model.id.DocumentId;
-import java.util.HexFormat;
-import io.docfed.model.id.IdRange;
-import io.docfed.commitlog.ImportChunkId;
-import java.util.List;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
-import io.docfed.model.change.RowChange;
-import io.docfed.model.schema.Schema;
-import io.docfed.model.catalog.Shard;
-import io.docfed.commitlog.ShardChange;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
-/** Collects a difference for one log entry, or uploads it in chunks once it is too large for one. */
+import com.google.common.collect.Maps;
+import io.docfed.capture.CaptureEnvironment;
+import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.ImportChunkId;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.capture.CaptureRequest;
+import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Schema;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects a difference for one log entry, or uploads it in chunks once it is too large for one.
+ */
 public final class CaptureWriter implements ChangeSink {
   /** Another commit has invalidated the check of the new ids. The comparison can be repeated. */
   public static final class ConflictException extends RuntimeException {
@@ -48,7 +51,8 @@ public final class CaptureWriter implements ChangeSink {
   private final Uploader uploader;
   private final String reason;
   private final boolean holdsRoot;
-  private final String uploadId = "capture-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+  private final String uploadId =
+      "capture-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
   private final Map<String, ShardBuffer> buffers = new TreeMap<>();
   private final List<RowChange> rows = new ArrayList<>();
   private @Nullable DocumentId firstId;
@@ -75,7 +79,8 @@ public final class CaptureWriter implements ChangeSink {
       firstId = firstId == null ? id : firstId;
       currentId = id;
       currentKind = classifyChange(change);
-      currentCheckedSnapshot = currentKind == AmendmentInfo.Kind.CREATE ? checkedSnapshot : CaptureRequest.UNCHECKED;
+      currentCheckedSnapshot =
+          currentKind == AmendmentInfo.Kind.CREATE ? checkedSnapshot : CaptureRequest.UNCHECKED;
     }
     rows.add(change);
     rowBytes += change.estimateBytes();
@@ -96,13 +101,16 @@ public final class CaptureWriter implements ChangeSink {
       return;
     }
     Shard shard = environment.federation().getShard(environment.source(), currentId);
-    
-    ChangePart.Inline part = ChangePart.encode(new ShardChange(shard.getName(), new DocumentChange(currentId, rows)));
+
+    ChangePart.Inline part =
+        ChangePart.encode(new ShardChange(shard.getName(), new DocumentChange(currentId, rows)));
     rows.clear();
     rowBytes = 0;
     ShardBuffer buffer = buffers.computeIfAbsent(shard.getName(), _ -> new ShardBuffer());
     if (buffer.writes.isEmpty() || !buffer.writes.getLast().documentId().equals(currentId)) {
-      buffer.writes.add(new DocumentWrite(currentId, AmendmentInfo.ofCapture(currentKind, reason), new ArrayList<>()));
+      buffer.writes.add(
+          new DocumentWrite(
+              currentId, AmendmentInfo.ofCapture(currentKind, reason), new ArrayList<>()));
     }
     buffer.writes.getLast().parts().add(part);
     buffer.checkedSnapshot = Math.min(buffer.checkedSnapshot, currentCheckedSnapshot);
@@ -120,7 +128,9 @@ public final class CaptureWriter implements ChangeSink {
   private void uploadBuffer(String shardName, ShardBuffer buffer) {
     if (!buffer.writes.isEmpty()) {
       uploader.uploadChunk(
-          new ImportChunkId(uploadId, shardName, buffer.chunkCount++), buffer.checkedSnapshot, List.copyOf(buffer.writes));
+          new ImportChunkId(uploadId, shardName, buffer.chunkCount++),
+          buffer.checkedSnapshot,
+          List.copyOf(buffer.writes));
       buffer.writes.clear();
       buffer.checkedSnapshot = CaptureRequest.UNCHECKED;
       buffer.byteCount = 0;
@@ -135,7 +145,8 @@ public final class CaptureWriter implements ChangeSink {
     }
     String sourceName = environment.source().name();
     if (!isChunked()) {
-      return new CommitRecord.Capture(sourceName, buffers.values().stream().flatMap(buffer -> buffer.writes.stream()).toList());
+      return new CommitRecord.Capture(
+          sourceName, buffers.values().stream().flatMap(buffer -> buffer.writes.stream()).toList());
     }
     buffers.forEach(this::uploadBuffer);
     return new CommitRecord.BulkCapture(

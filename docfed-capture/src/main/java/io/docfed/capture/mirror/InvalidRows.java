@@ -1,19 +1,19 @@
 package io.docfed.capture.mirror;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.docfed.source.capture.CapturedRow;
-import io.docfed.model.schema.Field;
-import java.util.HashSet;
 import io.docfed.commitlog.capture.InvalidRow;
-import java.util.List;
 import io.docfed.commitlog.capture.MirrorCondition;
-import java.util.NavigableMap;
-import java.util.function.Predicate;
-import io.docfed.model.value.Row;
 import io.docfed.model.change.RowKey;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
+import io.docfed.source.capture.CapturedRow;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The invalid rows of a mirror while a batch changes them. */
 final class InvalidRows {
@@ -44,7 +44,8 @@ final class InvalidRows {
     return rowsByKey.keySet().removeIf(isRemoved);
   }
 
-  void addRow(RowKey key, CapturedRow row, List<Field> fields, String problem, boolean hasSharedId) {
+  void addRow(
+      RowKey key, CapturedRow row, List<Field> fields, String problem, boolean hasSharedId) {
     if (rowsByKey.size() == MirrorCondition.MAX_INVALID_ROWS) {
       hasUnlistedRows = true;
       return;

@@ -1,34 +1,35 @@
 package io.docfed.capture.mirror;
 
-import java.util.AbstractList;
-import java.util.ArrayList;
-import io.docfed.source.store.BulkLoad;
-import io.docfed.model.io.ByteReader;
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.capture.CaptureEnvironment;
-import io.docfed.model.io.Codecs;
-import java.util.Collections;
 import io.docfed.commitlog.protocol.CommitRecord;
-import java.util.concurrent.ConcurrentHashMap;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
-import io.docfed.model.value.Document;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
-import java.util.HexFormat;
 import io.docfed.model.id.IdRange;
-import java.util.List;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
 import io.docfed.source.client.LoggedLoad;
+import io.docfed.source.client.ShardImport;
+import io.docfed.source.store.BulkLoad;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.docfed.model.value.Row;
-import io.docfed.model.change.RowChange;
-import io.docfed.model.schema.Schema;
-import io.docfed.model.catalog.Shard;
-import io.docfed.source.client.ShardImport;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
 
 /** Stages the first rows of an empty mirror as an import, which builds its segments directly. */
 public final class LoadWriter implements ChangeSink {
@@ -37,7 +38,8 @@ public final class LoadWriter implements ChangeSink {
   private record ShardLoad(ShardImport part, BulkLoad load) {}
 
   private final CaptureEnvironment environment;
-  private final String importId = "load-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+  private final String importId =
+      "load-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
   private final Map<Shard, ShardLoad> loads = new ConcurrentHashMap<>();
   private final Thread renewer = Thread.ofVirtual().name("load-lease").start(this::renewLeases);
   private List<List<Row>> rowsByFragment = List.of();
@@ -54,14 +56,22 @@ public final class LoadWriter implements ChangeSink {
       finishDocument();
       firstId = firstId == null ? id : firstId;
       currentId = id;
-      rowsByFragment = new ArrayList<>(Collections.nCopies(environment.federation().getSchema().fragments().size(), List.of()));
+      rowsByFragment =
+          new ArrayList<>(
+              Collections.nCopies(
+                  environment.federation().getSchema().fragments().size(), List.of()));
     }
     if (rowsByFragment.get(change.fragmentIndex()).isEmpty()) {
       rowsByFragment.set(change.fragmentIndex(), new CompactRows());
     }
     Row row = requireNonNull(change.after());
     // The import's commit assigns the version.
-    rowsByFragment.get(change.fragmentIndex()).add(change.fragmentIndex() == Schema.HEADER_INDEX && row.get(Schema.VERSION_FIELD) != null ? row.with(Schema.VERSION_FIELD, 0L) : row);
+    rowsByFragment
+        .get(change.fragmentIndex())
+        .add(
+            change.fragmentIndex() == Schema.HEADER_INDEX && row.get(Schema.VERSION_FIELD) != null
+                ? row.with(Schema.VERSION_FIELD, 0L)
+                : row);
   }
 
   private void finishDocument() {
@@ -118,10 +128,11 @@ public final class LoadWriter implements ChangeSink {
     Map<String, byte[]> manifests = new TreeMap<>();
     loads.forEach(
         (shard, load) -> {
-          
           load.load().finish();
           byte[] manifest = load.part().finish();
-          manifests.put(shard.getName(), load.load() instanceof LoggedLoad logged ? logged.getManifest() : manifest);
+          manifests.put(
+              shard.getName(),
+              load.load() instanceof LoggedLoad logged ? logged.getManifest() : manifest);
         });
     return new CommitRecord.Import(importId, manifests, idBounds);
   }
@@ -131,15 +142,20 @@ public final class LoadWriter implements ChangeSink {
     renewer.interrupt();
     try {
       loads.values().forEach(load -> load.load().close());
-      if (!isCommitted && !loads.isEmpty() && environment.log().abandonImport(importId, environment.lifetime()) == 0) {
+      if (!isCommitted
+          && !loads.isEmpty()
+          && environment.log().abandonImport(importId, environment.lifetime()) == 0) {
         loads.values().forEach(load -> load.part().discard());
       }
     } catch (DocfedException e) {
-      LOG.debug("The nodes will discard import {} when its lease ends: {}", importId, e.getMessage());
+      LOG.debug(
+          "The nodes will discard import {} when its lease ends: {}", importId, e.getMessage());
     }
   }
 
-  /** The items of a document. Those after the first few are kept encoded, at a sixth of the size. */
+  /**
+   * The items of a document. Those after the first few are kept encoded, at a sixth of the size.
+   */
   private static final class CompactRows extends AbstractList<Row> {
     private static final int MAX_DECODED_COUNT = 1024;
 
@@ -148,12 +164,16 @@ public final class LoadWriter implements ChangeSink {
 
     @Override
     public boolean add(Row row) {
-      return decoded.size() < MAX_DECODED_COUNT ? decoded.add(row) : encoded.add(Codecs.encode(row::write));
+      return decoded.size() < MAX_DECODED_COUNT
+          ? decoded.add(row)
+          : encoded.add(Codecs.encode(row::write));
     }
 
     @Override
     public Row get(int index) {
-      return index < MAX_DECODED_COUNT ? decoded.get(index) : Row.read(new ByteReader(encoded.get(index - MAX_DECODED_COUNT)));
+      return index < MAX_DECODED_COUNT
+          ? decoded.get(index)
+          : Row.read(new ByteReader(encoded.get(index - MAX_DECODED_COUNT)));
     }
 
     @Override

@@ -1,33 +1,33 @@
 package io.docfed.capture.mirror;
 
 import com.google.common.collect.AbstractIterator;
-import java.util.ArrayList;
-import io.docfed.model.subquery.Atom;
-import io.docfed.capture.CaptureEnvironment;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import io.docfed.model.Deadline;
-import io.docfed.model.id.DocumentId;
-import java.time.Duration;
-import io.docfed.model.subquery.FetchResult;
-import io.docfed.model.subquery.FindResult;
-import java.util.function.Function;
-import java.util.HashMap;
-import io.docfed.model.id.IdList;
-import io.docfed.model.id.IdRange;
-import java.util.Iterator;
-import java.util.List;
 import com.google.common.collect.Lists;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.docfed.model.subquery.Order;
-import io.docfed.model.value.Row;
-import io.docfed.model.subquery.RowProjection;
-import io.docfed.model.subquery.Selection;
+import io.docfed.capture.CaptureEnvironment;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
-import io.docfed.source.client.SourceClient;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
+import io.docfed.source.client.SourceClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a source's mirror, and the ids of the other partitions, at one snapshot. Only capture
@@ -47,7 +47,12 @@ public final class MirrorReader {
     this.environment = environment;
     projections =
         environment.source().views().stream()
-            .map(view -> new RowProjection(Atom.of(view.fragment()), view.fields(), environment.limits().pageRowCount()))
+            .map(
+                view ->
+                    new RowProjection(
+                        Atom.of(view.fragment()),
+                        view.fields(),
+                        environment.limits().pageRowCount()))
             .toList();
     snapshot = environment.log().readSnapshot(environment.lifetime());
   }
@@ -57,11 +62,16 @@ public final class MirrorReader {
     return snapshot.number();
   }
 
-  /** Returns the first rows of the documents that the mirror has, for each of the source's views. */
+  /**
+   * Returns the first rows of the documents that the mirror has, for each of the source's views.
+   */
   Map<DocumentId, List<RowCursor>> fetchDocuments(IdList ids) {
     Map<DocumentId, List<RowCursor>> documents = new HashMap<>();
     for (FetchResult result :
-        callShards(listOwnShards(), ids, shardIds -> new Subquery.Fetch(shardIds, projections, null, MAX_RESPONSE_BYTES))) {
+        callShards(
+            listOwnShards(),
+            ids,
+            shardIds -> new Subquery.Fetch(shardIds, projections, null, MAX_RESPONSE_BYTES))) {
       for (int index = 0; index < result.getIds().size(); index++) {
         List<RowCursor> cursors = new ArrayList<>(projections.size());
         for (RowProjection projection : projections) {
@@ -73,17 +83,22 @@ public final class MirrorReader {
     return documents;
   }
 
-  private RowCursor openCursor(FetchResult result, int documentIndex, int projectionIndex, RowProjection projection) {
+  private RowCursor openCursor(
+      FetchResult result, int documentIndex, int projectionIndex, RowProjection projection) {
     DocumentId id = result.getIds().get(documentIndex);
     return new RowCursor(
         () -> result.readRows(documentIndex, projectionIndex, projection),
-        result.getRowCount(documentIndex, projectionIndex) < result.getTotalCount(documentIndex, projectionIndex),
+        result.getRowCount(documentIndex, projectionIndex)
+            < result.getTotalCount(documentIndex, projectionIndex),
         afterKey -> fetchRows(id, projection, afterKey));
   }
 
   private List<Row> fetchRows(DocumentId id, RowProjection projection, @Nullable Object afterKey) {
     FetchResult result =
-        callShards(listOwnShards(), IdList.of(id), ids -> new Subquery.Fetch(ids, List.of(projection), afterKey, MAX_RESPONSE_BYTES))
+        callShards(
+                listOwnShards(),
+                IdList.of(id),
+                ids -> new Subquery.Fetch(ids, List.of(projection), afterKey, MAX_RESPONSE_BYTES))
             .getFirst();
     return result.getIds().isEmpty() ? List.of() : result.readRows(0, 0, projection);
   }
@@ -95,7 +110,9 @@ public final class MirrorReader {
 
       @Override
       protected @Nullable IdList computeNext() {
-        IdList ids = findIds(listOwnShards(), null, Selection.of().withRange(range)).limit(ID_PAGE_SIZE, false);
+        IdList ids =
+            findIds(listOwnShards(), null, Selection.of().withRange(range))
+                .limit(ID_PAGE_SIZE, false);
         if (ids.isEmpty()) {
           return endOfData();
         }
@@ -113,7 +130,10 @@ public final class MirrorReader {
             .collect(Collectors.groupingBy(shard -> shard.source().capabilities().maxBoundIds()))
             .entrySet()
             .stream()
-            .flatMap(group -> ids.partition(group.getKey()).stream().map(part -> findIds(group.getValue(), part, headers)))
+            .flatMap(
+                group ->
+                    ids.partition(group.getKey()).stream()
+                        .map(part -> findIds(group.getValue(), part, headers)))
             .toList());
   }
 
@@ -125,7 +145,10 @@ public final class MirrorReader {
                 ids,
                 shardIds ->
                     new Subquery.Find(
-                        ids == null ? selection : selection.withIds(shardIds), Order.IDENTITY_ASCENDING, ID_PAGE_SIZE, List.of())),
+                        ids == null ? selection : selection.withIds(shardIds),
+                        Order.IDENTITY_ASCENDING,
+                        ID_PAGE_SIZE,
+                        List.of())),
             FindResult::ids));
   }
 
@@ -134,14 +157,16 @@ public final class MirrorReader {
   }
 
   /** Calls in parallel the shards that may hold one of the ids, or any id if they are null. */
-  private <R> List<R> callShards(List<Shard> shards, @Nullable IdList ids, Function<IdList, Subquery<R>> subqueries) {
+  private <R> List<R> callShards(
+      List<Shard> shards, @Nullable IdList ids, Function<IdList, Subquery<R>> subqueries) {
     // A long comparison would outlast its first snapshot.
     if (snapshotExpiry.isExpired()) {
       snapshot = environment.log().readSnapshot(environment.lifetime());
       snapshotExpiry = Deadline.after(CALL_TIMEOUT);
     }
     Deadline deadline = Deadline.after(CALL_TIMEOUT);
-    SourceClient.CallOptions options = new SourceClient.CallOptions(snapshot, deadline, false, 0).withHiddenRows();
+    SourceClient.CallOptions options =
+        new SourceClient.CallOptions(snapshot, deadline, false, 0).withHiddenRows();
     List<CompletableFuture<SourceClient.Response<R>>> calls = new ArrayList<>();
     for (Shard shard : shards) {
       IdList shardIds = ids == null ? IdList.EMPTY : shard.selectIds(ids);

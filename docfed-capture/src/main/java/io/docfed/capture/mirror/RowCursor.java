@@ -1,11 +1,11 @@
 package io.docfed.capture.mirror;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.docfed.model.value.Row;
-import java.util.function.Supplier;
 import io.docfed.model.value.Values;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The mirror's rows of one document and fragment in key order, read a page at a time. */
 final class RowCursor {
@@ -52,7 +52,9 @@ final class RowCursor {
       Object last = rows.isEmpty() ? null : rows.getLast().getKey();
       readPage(below != null && (last == null || Values.compare(last, below) < 0) ? below : last);
     }
-    for (Row row = peekRow(); row != null && Values.compare(row.getKey(), key) <= 0; row = peekRow()) {
+    for (Row row = peekRow();
+        row != null && Values.compare(row.getKey(), key) <= 0;
+        row = peekRow()) {
       advance();
       if (row.getKey().equals(key)) {
         return row;

@@ -1,18 +1,18 @@
 package io.docfed.cli.cluster;
 
-import io.docfed.cli.node.ClusterConfig;
-import io.docfed.commitlog.CommitLog;
-import io.docfed.commitlog.client.CommitLogs;
-import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
-import java.time.Duration;
-import io.docfed.mediator.live.LiveSourceStatus;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.cli.io.MediatorClient;
 import io.docfed.cli.io.Progress;
+import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.mediator.live.LiveSourceStatus;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -41,7 +41,9 @@ final class StatusCommand implements Callable<Integer> {
       List<NodeStatus> statuses = cluster.fetchStatuses(cluster.getConfig().nodes());
       List<LiveSourceStatus> liveSources = fetchLiveSources(cluster);
       System.out.println(
-          json ? formatJson(cluster.getDirectory(), statuses, liveSources) : formatTable(statuses) + formatLiveSources(liveSources));
+          json
+              ? formatJson(cluster.getDirectory(), statuses, liveSources)
+              : formatTable(statuses) + formatLiveSources(liveSources));
     }
     return 0;
   }
@@ -53,8 +55,10 @@ final class StatusCommand implements Callable<Integer> {
       return List.of();
     }
     try (CommitLog log =
-        CommitLogs.connectAsFollower(config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
-      return LiveSourceStatus.readAll(config.federation(), log, Deadline.after(Duration.ofSeconds(2)));
+        CommitLogs.connectAsFollower(
+            config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
+      return LiveSourceStatus.readAll(
+          config.federation(), log, Deadline.after(Duration.ofSeconds(2)));
     } catch (DocfedException _) {
       return List.of();
     }
@@ -64,7 +68,10 @@ final class StatusCommand implements Callable<Integer> {
     String format = "%n%-20s %-10s %-16s %-13s %s";
     StringBuilder table = new StringBuilder();
     if (!sources.isEmpty()) {
-      table.append("\n").append(format.formatted("LIVE SOURCE", "LAG MS", "RETAINED WAL", "INVALID ROWS", "STATE"));
+      table
+          .append("\n")
+          .append(
+              format.formatted("LIVE SOURCE", "LAG MS", "RETAINED WAL", "INVALID ROWS", "STATE"));
     }
     for (LiveSourceStatus source : sources) {
       table.append(
@@ -78,7 +85,8 @@ final class StatusCommand implements Callable<Integer> {
     return table.toString();
   }
 
-  private static String formatJson(ClusterDirectory directory, List<NodeStatus> statuses, List<LiveSourceStatus> liveSources) {
+  private static String formatJson(
+      ClusterDirectory directory, List<NodeStatus> statuses, List<LiveSourceStatus> liveSources) {
     ObjectNode root = MediatorClient.createObject();
     ArrayNode entries = root.putArray("nodes");
     for (NodeStatus status : statuses) {

@@ -1,10 +1,10 @@
 package io.docfed.cli.node;
 
-import com.google.common.io.Closer;
-import io.docfed.capture.CaptureNode;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import io.docfed.capture.CaptureNode;
 import io.docfed.cli.io.CommandException;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
@@ -12,6 +12,7 @@ import io.docfed.commitlog.raft.CommitLogNode;
 import io.docfed.commitlog.raft.CommitLogSupervisor;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
 import io.docfed.server.MediatorNode;
 import io.docfed.server.MediatorSettings;
 import io.docfed.source.node.SourceNode;
@@ -115,7 +116,10 @@ public final class RunningNode implements AutoCloseable {
         Closer resources = Closer.create();
         resources.register(source::close);
         try {
-          CaptureNode.startIfNeeded(config.federation(), config.getTopology(), node.node(), credentials, path)
+          Transport transport = new Transport(credentials, 1);
+          resources.register(transport::close);
+          CaptureNode.startIfNeeded(
+                  config.federation(), config.getTopology(), node.node(), transport, path)
               .ifPresent(capture -> resources.register(capture::close));
         } catch (RuntimeException e) {
           resources.close();

@@ -1,6 +1,5 @@
 package io.docfed.cli.source;
 
-import io.docfed.source.capture.CaptureProvider;
 import com.google.common.collect.Lists;
 import io.docfed.cli.io.CommandException;
 import io.docfed.model.DocfedException;
@@ -9,6 +8,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
+import io.docfed.source.capture.CaptureProvider;
 import io.docfed.source.store.StoreProvider;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,14 +51,21 @@ public final class ConfigCommand {
     List<Shard> shards =
         federation.getShards().stream()
             .filter(shard -> sourceName == null || shard.source().name().equals(sourceName))
-            .filter(shard -> shard.source().isLive() ? shard.number() == 0 : shard.source().store().getProperties().hasExternalDatabase())
+            .filter(
+                shard ->
+                    shard.source().isLive()
+                        ? shard.number() == 0
+                        : shard.source().store().getProperties().hasExternalDatabase())
             .toList();
     int failureCount = 0;
     for (Shard shard : shards) {
       try {
         List<String> warnings =
-            shard.source().isLive() ? CaptureProvider.forSource(federation.getSchema(), shard.source()).checkPrerequisites(scansValues) : StoreProvider.forSource(shard.source())
-                .checkSource(federation.getSchema(), shard, scansValues);
+            shard.source().isLive()
+                ? CaptureProvider.forSource(federation.getSchema(), shard.source())
+                    .checkPrerequisites(scansValues)
+                : StoreProvider.forSource(shard.source())
+                    .checkSource(federation.getSchema(), shard, scansValues);
         System.out.println(shard + ": ok");
         warnings.forEach(warning -> System.out.println("  warning: " + warning));
       } catch (DocfedException e) {

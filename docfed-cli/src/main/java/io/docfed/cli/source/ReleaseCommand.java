@@ -1,26 +1,30 @@
 package io.docfed.cli.source;
 
+import com.google.common.collect.Lists;
+import io.docfed.cli.io.CommandException;
+import io.docfed.model.Suggestions;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.config.FederationLoader;
+import io.docfed.source.capture.CaptureProvider;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.docfed.source.capture.CaptureProvider;
-import io.docfed.cli.io.CommandException;
-import io.docfed.model.catalog.Federation;
-import io.docfed.model.config.FederationLoader;
-import java.io.IOException;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.nio.file.Path;
-import io.docfed.model.catalog.Source;
-import io.docfed.model.Suggestions;
 
 /** {@code docfed source release}. */
 @Command(
     name = "release",
     description = "Remove the replication slots and the publication from a live source's database.")
 public final class ReleaseCommand implements Callable<Integer> {
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "The federation file.")
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The federation file.")
   private Path file = Path.of("");
 
   @Parameters(paramLabel = "SOURCE", description = "A live source whose nodes are stopped.")
@@ -33,9 +37,14 @@ public final class ReleaseCommand implements Callable<Integer> {
     if (source == null || !source.isLive()) {
       throw new CommandException(
           "%s has no live source %s%s"
-              .formatted(file, sourceName, Suggestions.suggestName(sourceName, Lists.transform(federation.listLiveSources(), Source::name))));
+              .formatted(
+                  file,
+                  sourceName,
+                  Suggestions.suggestName(
+                      sourceName, Lists.transform(federation.listLiveSources(), Source::name))));
     }
-    List<String> steps = CaptureProvider.forSource(federation.getSchema(), source).releaseResources();
+    List<String> steps =
+        CaptureProvider.forSource(federation.getSchema(), source).releaseResources();
     steps.forEach(step -> System.out.println(source + ": " + step));
     if (steps.isEmpty()) {
       System.out.println(source + ": its database has no slot and no publication of this source");

@@ -16,7 +16,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code docfed source}. */
-@Command(name = "source", description = "Work with the database of one source.")
+@Command(
+    name = "source",
+    description = "Work with the database of one source.",
+    subcommands = ReleaseCommand.class)
 public final class SourceCommand {
   private static final String PASSWORD_VARIABLE = "PGPASSWORD";
 

@@ -1,10 +1,10 @@
 package io.docfed.commitlog.capture;
 
 import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.ImportChunkId;
+import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.commitlog.protocol.CommitRecord;
-import io.docfed.commitlog.ImportChunkId;
 import java.util.List;
 
 /**
@@ -15,7 +15,11 @@ import java.util.List;
  * @param writes inline changes at the shard that the id names. A large document has several
  */
 public record CaptureChunk(
-    String sourceName, long holderId, ImportChunkId id, long checkedSnapshot, List<DocumentWrite> writes) {
+    String sourceName,
+    long holderId,
+    ImportChunkId id,
+    long checkedSnapshot,
+    List<DocumentWrite> writes) {
   public void write(ByteWriter output) {
     output.writeString(sourceName);
     output.writeSignedVarLong(holderId);

@@ -1,8 +1,8 @@
 package io.docfed.commitlog.capture;
 
 import io.docfed.commitlog.CommitLog;
-import io.docfed.model.Deadline;
 import io.docfed.commitlog.Decision;
+import io.docfed.model.Deadline;
 import java.util.Map;
 
 /**

@@ -1,9 +1,9 @@
 package io.docfed.commitlog.capture;
 
 import io.docfed.commitlog.LogHead;
+import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.commitlog.protocol.CommitRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,9 @@ public record CaptureRequest(
     String sourceName,
     long sequence,
     long requestId,
-    long holderId, long definitionVersion, byte[] checkpoint,
+    long holderId,
+    long definitionVersion,
+    byte[] checkpoint,
     CaptureStatus status,
     LeaderTime freshAsOf,
     @Nullable Change change) {
@@ -32,7 +34,8 @@ public record CaptureRequest(
    *     inserts, or {@link #UNCHECKED}
    * @param condition null if it stays the same
    */
-  public record Change(CommitRecord.Body body, long checkedSnapshot, @Nullable MirrorCondition condition) {}
+  public record Change(
+      CommitRecord.Body body, long checkedSnapshot, @Nullable MirrorCondition condition) {}
 
   /** The checked snapshot of a change that depends on no other source. */
   public static final long UNCHECKED = Long.MAX_VALUE;
@@ -41,7 +44,8 @@ public record CaptureRequest(
     output.writeString(sourceName);
     output.writeVarLong(sequence);
     output.writeSignedVarLong(requestId);
-    output.writeSignedVarLong(holderId); output.writeVarLong(definitionVersion);
+    output.writeSignedVarLong(holderId);
+    output.writeVarLong(definitionVersion);
     output.writeByteArray(checkpoint);
     status.write(output);
     freshAsOf.write(output);
@@ -62,7 +66,8 @@ public record CaptureRequest(
         input.readVarLong(),
         input.readSignedVarLong(),
         input.readSignedVarLong(),
-        input.readVarLong(), input.readByteArray(),
+        input.readVarLong(),
+        input.readByteArray(),
         CaptureStatus.read(input),
         LeaderTime.read(input),
         input.readBoolean() ? readChange(input) : null);

@@ -28,6 +28,10 @@ public record CaptureStatus(String nodeName, Phase phase, String detail, long re
   }
 
   static CaptureStatus read(ByteReader input) {
-    return new CaptureStatus(input.readString(), Phase.values()[input.readByte()], input.readString(), input.readVarLong());
+    return new CaptureStatus(
+        input.readString(),
+        Phase.values()[input.readByte()],
+        input.readString(),
+        input.readVarLong());
   }
 }

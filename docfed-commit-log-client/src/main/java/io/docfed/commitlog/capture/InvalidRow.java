@@ -1,10 +1,10 @@
 package io.docfed.commitlog.capture;
 
+import io.docfed.model.change.RowKey;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.value.Row;
-import io.docfed.model.change.RowKey;
 import java.util.Set;
 
 /**
@@ -14,7 +14,8 @@ import java.util.Set;
  * @param problem quotes no data
  * @param hasSharedId whether the row is a header whose id another partition holds
  */
-public record InvalidRow(RowKey key, Row values, Set<Integer> unknownFields, String problem, boolean hasSharedId) {
+public record InvalidRow(
+    RowKey key, Row values, Set<Integer> unknownFields, String problem, boolean hasSharedId) {
   void write(ByteWriter output) {
     key.write(output);
     values.write(output);

@@ -19,7 +19,9 @@ public record LeaderTime(long clockId, long monotonicMillis, long wallMillis) {
 
   public static LeaderTime readClocks() {
     return new LeaderTime(
-        PROCESS_CLOCK_ID, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System.currentTimeMillis());
+        PROCESS_CLOCK_ID,
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+        System.currentTimeMillis());
   }
 
   public boolean isComparableTo(LeaderTime other) {
@@ -38,6 +40,7 @@ public record LeaderTime(long clockId, long monotonicMillis, long wallMillis) {
   }
 
   public static LeaderTime read(ByteReader input) {
-    return new LeaderTime(input.readSignedVarLong(), input.readSignedVarLong(), input.readVarLong());
+    return new LeaderTime(
+        input.readSignedVarLong(), input.readSignedVarLong(), input.readVarLong());
   }
 }

@@ -13,7 +13,8 @@ import java.util.List;
  * @param invalidRows in key order, at most {@link #MAX_INVALID_ROWS}
  * @param hasUnlistedRows whether further rows may be invalid
  */
-public record MirrorCondition(boolean isAvailable, List<InvalidRow> invalidRows, boolean hasUnlistedRows) {
+public record MirrorCondition(
+    boolean isAvailable, List<InvalidRow> invalidRows, boolean hasUnlistedRows) {
   public static final int MAX_INVALID_ROWS = 1000;
   public static final MirrorCondition NOT_LOADED = new MirrorCondition(false, List.of(), false);
 
@@ -28,6 +29,7 @@ public record MirrorCondition(boolean isAvailable, List<InvalidRow> invalidRows,
   }
 
   public static MirrorCondition read(ByteReader input) {
-    return new MirrorCondition(input.readBoolean(), Codecs.readList(input, InvalidRow::read), input.readBoolean());
+    return new MirrorCondition(
+        input.readBoolean(), Codecs.readList(input, InvalidRow::read), input.readBoolean());
   }
 }

@@ -8,7 +8,8 @@ import io.docfed.model.io.ByteWriter;
  *
  * @param freshAsOf it holds every transaction that its owner had committed by then
  * @param lastCommit its last commit up to the snapshot
- * @param conditionCommit the commit that set its {@link MirrorCondition}, or 0 before its first load
+ * @param conditionCommit the commit that set its {@link MirrorCondition}, or 0 before its first
+ *     load
  */
 public record MirrorHead(LeaderTime freshAsOf, long lastCommit, long conditionCommit) {
   public static final MirrorHead NOT_LOADED = new MirrorHead(LeaderTime.UNKNOWN, 0, 0);

@@ -1,17 +1,17 @@
 package io.docfed.commitlog.client;
 
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.capture.CaptureChunk;
 import io.docfed.commitlog.capture.CaptureLog;
 import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureState;
-import io.docfed.commitlog.protocol.Command;
-import io.docfed.commitlog.CommitLog;
-import io.docfed.model.Deadline;
-import io.docfed.commitlog.Decision;
-import java.util.Map;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.capture.MirrorHead;
+import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.Query;
+import io.docfed.model.Deadline;
+import java.util.Map;
 
 /** Sends the commands and queries of live sources through a client's connection. */
 record CaptureLogClient(CommitLog log, LogConnection connection) implements CaptureLog {
@@ -27,7 +27,8 @@ record CaptureLogClient(CommitLog log, LogConnection connection) implements Capt
 
   @Override
   public Map<String, CaptureState> readStates(Deadline deadline) {
-    return connection.query(new Query.CaptureStates(), log.readSnapshot(deadline).number(), deadline);
+    return connection.query(
+        new Query.CaptureStates(), log.readSnapshot(deadline).number(), deadline);
   }
 
   @Override

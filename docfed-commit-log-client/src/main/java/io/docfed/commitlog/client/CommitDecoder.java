@@ -1,12 +1,10 @@
 package io.docfed.commitlog.client;
 
-import io.docfed.commitlog.ImportChunkId;
-import java.util.stream.LongStream;
-import java.util.TreeMap;
 import com.google.common.collect.Iterables;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.commitlog.migration.UntypedImports;
@@ -22,6 +20,8 @@ import io.docfed.model.value.Row;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +45,14 @@ record CommitDecoder(LogConnection connection, @Nullable Schema schema) {
           new Commit.Transaction(position, time, decodeWrites(position, time, writes));
       case CommitRecord.Capture capture ->
           new Commit.Capture(
+              position, time, capture.sourceName(), decodeWrites(position, time, capture.writes()));
+      case CommitRecord.BulkCapture capture ->
+          new Commit.BulkCapture(
               position,
               time,
               capture.sourceName(),
-              decodeWrites(position, time, capture.writes()));
-      case CommitRecord.BulkCapture capture ->
-          new Commit.BulkCapture(position, time, capture.sourceName(), capture.idBounds(), loadChanges(capture, position.number()));
+              capture.idBounds(),
+              loadChanges(capture, position.number()));
       case CommitRecord.Import imported ->
           new Commit.Import(
               position, time, imported.id(), imported.manifestsByShard(), imported.idBounds());
@@ -92,12 +94,16 @@ record CommitDecoder(LogConnection connection, @Nullable Schema schema) {
     new TreeMap<>(capture.chunkCountsByShard())
         .forEach(
             (shardName, chunkCount) ->
-                LongStream.range(0, chunkCount).forEach(index -> chunkIds.add(new ImportChunkId(capture.uploadId(), shardName, index))));
+                LongStream.range(0, chunkCount)
+                    .forEach(
+                        index ->
+                            chunkIds.add(new ImportChunkId(capture.uploadId(), shardName, index))));
     return Iterables.concat(Iterables.transform(chunkIds, chunkId -> loadChunk(chunkId, number)));
   }
 
   private List<ShardChange> loadChunk(ImportChunkId chunkId, long number) {
-    byte[] bytes = connection.query(new Query.ImportChunk(chunkId), number, Deadline.createUnlimited());
+    byte[] bytes =
+        connection.query(new Query.ImportChunk(chunkId), number, Deadline.createUnlimited());
     return DocumentWrite.readList(new ByteReader(bytes)).stream()
         .flatMap(write -> write.parts().stream())
         .map(part -> loadChange(part, number))

@@ -1,8 +1,5 @@
 package io.docfed.commitlog.client;
 
-import io.docfed.commitlog.capture.CaptureLog;
-import io.docfed.model.change.RowChange;
-import io.docfed.model.schema.Schema;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +18,7 @@ import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.commitlog.TransactionRequest;
+import io.docfed.commitlog.capture.CaptureLog;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Query;
@@ -28,10 +26,12 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Schema;
 import io.docfed.rpc.DefinitionBinding;
 import java.time.Duration;
 import java.util.Collections;
@@ -327,13 +327,17 @@ final class CommitLogClient implements CommitLog {
     }
   }
 
-  private static void checkNotCreated(Commit.BulkCapture capture, Predicate<DocumentId> isImported) {
+  private static void checkNotCreated(
+      Commit.BulkCapture capture, Predicate<DocumentId> isImported) {
     for (ShardChange change : capture.changes()) {
       RowChange first = change.change().rows().getFirst();
-      if (first.fragmentIndex() == Schema.HEADER_INDEX && first.before() == null && isImported.test(change.change().id())) {
+      if (first.fragmentIndex() == Schema.HEADER_INDEX
+          && first.before() == null
+          && isImported.test(change.change().id())) {
         throw new DocfedException(
             ErrorCode.ALREADY_EXISTS,
-            "source %s has added the document %s during the import".formatted(capture.sourceName(), change.change().id()));
+            "source %s has added the document %s during the import"
+                .formatted(capture.sourceName(), change.change().id()));
       }
     }
   }

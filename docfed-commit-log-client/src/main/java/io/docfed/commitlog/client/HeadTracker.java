@@ -1,9 +1,9 @@
 package io.docfed.commitlog.client;
 
-import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.commitlog.protocol.HeadUpdate;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -43,7 +43,14 @@ final class HeadTracker {
             : federation.getShards().stream()
                 .collect(Collectors.toMap(Shard::getName, Shard::index));
     head =
-        new LogHead(new Snapshot(0, new long[shardIndexes.size()]), LogPosition.START, 0, 0, 0, 0, MirrorHeads.NONE);
+        new LogHead(
+            new Snapshot(0, new long[shardIndexes.size()]),
+            LogPosition.START,
+            0,
+            0,
+            0,
+            0,
+            MirrorHeads.NONE);
     coveredHead = head;
   }
 
@@ -87,7 +94,8 @@ final class HeadTracker {
             update.horizon(),
             update.epoch(),
             update.metadataVersion(),
-            update.definitionVersion(), update.mirrors());
+            update.definitionVersion(),
+            update.mirrors());
     head = next;
     if (binding.covers(next.definitionVersion())) {
       coveredHead = next;

@@ -1,7 +1,5 @@
 package io.docfed.commitlog.protocol;
 
-import io.docfed.commitlog.capture.CaptureChunk;
-import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
@@ -9,6 +7,8 @@ import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.TransactionRequest;
+import io.docfed.commitlog.capture.CaptureChunk;
+import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.migration.UntypedImports;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
@@ -75,7 +75,8 @@ public sealed interface Command {
     ByteWriter output = new ByteWriter(512);
     switch (this) {
       case Amend(AmendmentBatch batch) -> {
-        output.writeByte(batch.checksVersion() ? 0 : 15); batch.documentId().write(output);
+        output.writeByte(batch.checksVersion() ? 0 : 15);
+        batch.documentId().write(output);
         output.writeVarLong(batch.readSnapshot());
         Codecs.writeList(output, batch.members(), Command::writeMember);
       }
@@ -99,7 +100,8 @@ public sealed interface Command {
       case Transact(TransactionRequest request) -> {
         output.writeByte(13);
         output.writeVarLong(request.readSnapshot());
-        output.writeVarLong(request.epoch()); output.writeBoolean(request.checksVersion());
+        output.writeVarLong(request.epoch());
+        output.writeBoolean(request.checksVersion());
         DocumentWrite.writeList(output, request.writes());
       }
       case Capture(CaptureRequest request) -> {
@@ -150,11 +152,13 @@ public sealed interface Command {
   static Command read(ByteReader input) {
     int tag = input.readByte();
     return switch (tag) {
-      case 0, 15 -> new Amend(
+      case 0, 15 ->
+          new Amend(
               new AmendmentBatch(
                   DocumentId.read(input),
                   input.readVarLong(),
-                  Codecs.readList(input, Command::readMember), tag == 0));
+                  Codecs.readList(input, Command::readMember),
+                  tag == 0));
       case 1 -> {
         if (!(ChangePart.read(input) instanceof ChangePart.Chunk chunk)) {
           throw new IllegalArgumentException("an upload must name a chunk");
@@ -180,7 +184,10 @@ public sealed interface Command {
       case 13 ->
           new Transact(
               new TransactionRequest(
-                  input.readVarLong(), input.readVarLong(), input.readBoolean(), DocumentWrite.readList(input)));
+                  input.readVarLong(),
+                  input.readVarLong(),
+                  input.readBoolean(),
+                  DocumentWrite.readList(input)));
       case 14 -> new Capture(CaptureRequest.read(input));
       case 16 -> new UploadCapture(CaptureChunk.read(input));
       default -> throw new IllegalArgumentException("unknown command tag " + tag);

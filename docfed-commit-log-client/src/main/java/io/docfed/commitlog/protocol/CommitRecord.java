@@ -1,8 +1,8 @@
 package io.docfed.commitlog.protocol;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
@@ -118,9 +118,7 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
   }
 
   /** See {@link io.docfed.commitlog.Commit.Capture}. */
-  public record Capture(
-      String sourceName, List<DocumentWrite> writes)
-      implements DocumentChanges {
+  public record Capture(String sourceName, List<DocumentWrite> writes) implements DocumentChanges {
     @Override
     public Capture withWrites(List<DocumentWrite> selected) {
       return new Capture(sourceName, selected);
@@ -138,7 +136,8 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
    * See {@link io.docfed.commitlog.Commit.BulkCapture}. Its rows are in the chunks of the import
    * uploadId, each of which is a list of {@link DocumentWrite}s.
    */
-  public record BulkCapture(String uploadId, String sourceName, Map<String, Long> chunkCountsByShard, IdRange idBounds)
+  public record BulkCapture(
+      String uploadId, String sourceName, Map<String, Long> chunkCountsByShard, IdRange idBounds)
       implements Body {
     @Override
     public Set<String> getShardNames() {
@@ -147,7 +146,8 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
 
     @Override
     public BulkCapture selectShard(String shardName) {
-      return new BulkCapture(uploadId, sourceName, Maps.filterKeys(chunkCountsByShard, shardName::equals), idBounds);
+      return new BulkCapture(
+          uploadId, sourceName, Maps.filterKeys(chunkCountsByShard, shardName::equals), idBounds);
     }
 
     @Override
@@ -332,11 +332,13 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
               input.readString(), input.readString(), input.readByteArray(), IdRange.read(input));
       case DEFINITION_CHANGE_TAG ->
           new DefinitionChange(input.readVarLong(), input.readByteArray());
-      case CAPTURE_TAG ->
-          new Capture(
-              input.readString(), DocumentWrite.readList(input));
+      case CAPTURE_TAG -> new Capture(input.readString(), DocumentWrite.readList(input));
       case BULK_CAPTURE_TAG ->
-          new BulkCapture(input.readString(), input.readString(), Codecs.readMap(input, ByteReader::readVarLong), IdRange.read(input));
+          new BulkCapture(
+              input.readString(),
+              input.readString(),
+              Codecs.readMap(input, ByteReader::readVarLong),
+              IdRange.read(input));
       default -> throw new IllegalArgumentException("unknown commit tag " + tag);
     };
   }

@@ -1,7 +1,7 @@
 package io.docfed.commitlog.protocol;
 
-import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
@@ -24,7 +24,8 @@ public record HeadUpdate(
     long metadataVersion,
     long definitionVersion,
     Map<String, Long> changedShards,
-    List<IdRange> changedIds, MirrorHeads mirrors) {
+    List<IdRange> changedIds,
+    MirrorHeads mirrors) {
   void write(ByteWriter output) {
     output.writeBoolean(containsKnown);
     position.write(output);
@@ -33,7 +34,8 @@ public record HeadUpdate(
     output.writeVarLong(metadataVersion);
     output.writeVarLong(definitionVersion);
     Codecs.writeMap(output, changedShards, ByteWriter::writeVarLong);
-    Codecs.writeList(output, changedIds, IdRange::write); mirrors.write(output);
+    Codecs.writeList(output, changedIds, IdRange::write);
+    mirrors.write(output);
   }
 
   static HeadUpdate read(ByteReader input) {
@@ -45,6 +47,7 @@ public record HeadUpdate(
         input.readVarLong(),
         input.readVarLong(),
         Codecs.readMap(input, ByteReader::readVarLong),
-        Codecs.readList(input, IdRange::read), MirrorHeads.read(input));
+        Codecs.readList(input, IdRange::read),
+        MirrorHeads.read(input));
   }
 }

@@ -1,11 +1,11 @@
 package io.docfed.commitlog.protocol;
 
-import io.docfed.commitlog.capture.MirrorCondition;
-import io.docfed.commitlog.capture.MirrorHead;
-import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.capture.CaptureState;
+import io.docfed.commitlog.capture.MirrorCondition;
+import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
@@ -159,7 +159,6 @@ public sealed interface Query<R> {
     }
   }
 
-  
   /** The state of each live source's capture. */
   record CaptureStates() implements Query<Map<String, CaptureState>> {
     @Override

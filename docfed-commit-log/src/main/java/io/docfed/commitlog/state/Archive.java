@@ -1,7 +1,5 @@
 package io.docfed.commitlog.state;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -14,9 +12,9 @@ import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.io.ByteReader;
 import io.docfed.storage.KeyValueStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -25,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,7 +168,10 @@ public final class Archive {
 
   /** Returns the number of a document's last amendment up to snapshot, or 0. */
   public long findVersion(DocumentId id, long snapshot) {
-    long lastNumber = Math.max(readNumber(Table.DOCUMENT_HEADS.createKey(id)), getCaptures().findMinSnapshot(id, true, ""));
+    long lastNumber =
+        Math.max(
+            readNumber(Table.DOCUMENT_HEADS.createKey(id)),
+            getCaptures().findMinSnapshot(id, true, ""));
     return lastNumber <= snapshot
         ? lastNumber
         : listHistory(id, snapshot + 1, 1).stream().findFirst().orElse(0L);

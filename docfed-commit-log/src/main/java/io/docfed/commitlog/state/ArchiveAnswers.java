@@ -10,7 +10,6 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
@@ -55,7 +54,8 @@ public final class ArchiveAnswers {
         state.getDefinitionVersion(),
         changedShards,
         archive.listChangedIds(
-            Math.max(known.number(), state.getPosition().number() - MAX_CHANGED_ID_COUNT)), archive.getCaptures().getHeads());
+            Math.max(known.number(), state.getPosition().number() - MAX_CHANGED_ID_COUNT)),
+        archive.getCaptures().getHeads());
   }
 
   /** Writes what {@link Query#readAnswer} reads. */
@@ -77,16 +77,21 @@ public final class ArchiveAnswers {
               output);
       case Query.Definition(long version) ->
           writeRecordIfPresent(archive, archive.findDefinition(version), body -> body, output);
-      case Query.CaptureStates _ -> Codecs.writeMap(output, state.captures, (_, capture) -> capture.write(output));
+      case Query.CaptureStates _ ->
+          Codecs.writeMap(output, state.captures, (_, capture) -> capture.write(output));
       case Query.MirrorHeadsAt(long snapshot) ->
-          Codecs.writeMap(output, archive.getCaptures().readHeads(snapshot), (_, head) -> head.write(output));
+          Codecs.writeMap(
+              output, archive.getCaptures().readHeads(snapshot), (_, head) -> head.write(output));
       case Query.MirrorConditionAt(String sourceName, long number) ->
           output.writeBytes(archive.getCaptures().readEncodedCondition(sourceName, number));
-      case Query.ChunkContent(ChangePart.Captured part) -> output.writeByteArray(archive.getCaptures().readChange(part));
+      case Query.ChunkContent(ChangePart.Captured part) ->
+          output.writeByteArray(archive.getCaptures().readChange(part));
       case Query.History(DocumentId id, long beforeNumber, int limit) -> {
         List<Long> numbers =
             archive.listHistory(id, beforeNumber, Math.min(limit, MAX_HISTORY_RECORDS));
-        writeRecords(loadRecords(archive, numbers, body -> archive.getCaptures().selectDocument(body, id)), output);
+        writeRecords(
+            loadRecords(archive, numbers, body -> archive.getCaptures().selectDocument(body, id)),
+            output);
       }
       case Query.DocumentVersions(IdList ids, long snapshot) ->
           ids.forEach(id -> output.writeVarLong(archive.findVersion(id, snapshot)));

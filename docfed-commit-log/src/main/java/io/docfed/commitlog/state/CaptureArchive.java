@@ -1,31 +1,32 @@
 package io.docfed.commitlog.state;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import io.docfed.commitlog.AmendmentInfo;
-import java.util.ArrayList;
-import io.docfed.model.io.ByteReader;
-import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.ChangePart;
-import io.docfed.model.io.Codecs;
-import io.docfed.commitlog.protocol.CommitRecord;
-import java.util.Comparator;
-import io.docfed.model.change.DocumentChange;
-import io.docfed.model.id.DocumentId;
 import io.docfed.commitlog.DocumentWrite;
-import java.util.HashMap;
-import io.docfed.model.id.IdRange;
 import io.docfed.commitlog.ImportChunkId;
-import io.docfed.storage.KeyValueStore;
+import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.LeaderTime;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import com.google.common.collect.Maps;
 import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.commitlog.capture.MirrorHeads;
+import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
+import io.docfed.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /** Reads what the log keeps of live sources, up to one state. */
 final class CaptureArchive {
@@ -47,7 +48,8 @@ final class CaptureArchive {
   }
 
   MirrorHeads getHeads() {
-    return new MirrorHeads(LeaderTime.readClocks(), Maps.transformValues(state.captures, CaptureState::head));
+    return new MirrorHeads(
+        LeaderTime.readClocks(), Maps.transformValues(state.captures, CaptureState::head));
   }
 
   /** A mirror's head at a snapshot is the one that its next commit has superseded. */
@@ -60,7 +62,11 @@ final class CaptureArchive {
             byte[] prefix = Table.SUPERSEDED_MIRROR_HEADS.createKey(sourceName);
             byte[] key =
                 store
-                    .scanKeys(Table.appendNumber(prefix, snapshot + 1), Table.appendNumber(prefix, Long.MAX_VALUE), false, 1)
+                    .scanKeys(
+                        Table.appendNumber(prefix, snapshot + 1),
+                        Table.appendNumber(prefix, Long.MAX_VALUE),
+                        false,
+                        1)
                     .getFirst();
             head = MirrorHead.read(new ByteReader(requireNonNull(store.get(key))));
           }
@@ -70,7 +76,8 @@ final class CaptureArchive {
   }
 
   byte[] readEncodedCondition(String sourceName, long number) {
-    return requireNonNull(store.get(Table.appendNumber(Table.MIRROR_CONDITIONS.createKey(sourceName), number)));
+    return requireNonNull(
+        store.get(Table.appendNumber(Table.MIRROR_CONDITIONS.createKey(sourceName), number)));
   }
 
   static byte[] createBulkChangeKey(DocumentId id, ImportChunkId chunkId) {
@@ -87,14 +94,21 @@ final class CaptureArchive {
         prefix,
         Table.appendNumber(prefix, -1),
         (key, value) -> {
-          ImportChunkId chunkId = ImportChunkId.read(new ByteReader(key, prefix.length, key.length - prefix.length));
+          ImportChunkId chunkId =
+              ImportChunkId.read(new ByteReader(key, prefix.length, key.length - prefix.length));
           long number = archive.readNumber(Table.IMPORTS.createKey(chunkId.importId()));
-          changes.add(new BulkChange(chunkId, AmendmentInfo.Kind.values()[value[0]], number <= state.position.number() ? number : 0));
+          changes.add(
+              new BulkChange(
+                  chunkId,
+                  AmendmentInfo.Kind.values()[value[0]],
+                  number <= state.position.number() ? number : 0));
         });
     return changes;
   }
 
-  /** Returns the bulk captures that have changed the document, in any order and with repetitions. */
+  /**
+   * Returns the bulk captures that have changed the document, in any order and with repetitions.
+   */
   Stream<Long> listBulkCommits(DocumentId id) {
     return listBulkChanges(id).stream().map(BulkChange::number).filter(number -> number != 0);
   }
@@ -114,7 +128,9 @@ final class CaptureArchive {
     for (BulkChange change : listBulkChanges(id)) {
       boolean changesExistence = change.kind() != AmendmentInfo.Kind.UPDATE;
       String uploadId = change.chunkId().importId();
-      if (changesExistence && !uploadId.equals(ownUploadId) && store.get(Table.PENDING_IMPORTS.createKey(uploadId)) != null) {
+      if (changesExistence
+          && !uploadId.equals(ownUploadId)
+          && store.get(Table.PENDING_IMPORTS.createKey(uploadId)) != null) {
         return Long.MAX_VALUE;
       }
       if (changesExistence || includesUpdates) {
@@ -135,9 +151,11 @@ final class CaptureArchive {
             .filter(chunkId -> chunkId.importId().equals(capture.uploadId()))
             .sorted(Comparator.comparingLong(ImportChunkId::index))
             .toList();
-    List<ChangePart> parts = Lists.transform(chunkIds, chunkId -> new ChangePart.Captured(chunkId, id));
+    List<ChangePart> parts =
+        Lists.transform(chunkIds, chunkId -> new ChangePart.Captured(chunkId, id));
     AmendmentInfo info = readWrite(chunkIds.getFirst(), id).info();
-    return new CommitRecord.Capture(capture.sourceName(), List.of(new DocumentWrite(id, info, parts)));
+    return new CommitRecord.Capture(
+        capture.sourceName(), List.of(new DocumentWrite(id, info, parts)));
   }
 
   /** Returns the encoded {@link DocumentChange}. */
@@ -150,7 +168,8 @@ final class CaptureArchive {
   }
 
   private DocumentWrite readWrite(ImportChunkId chunkId, DocumentId id) {
-    return DocumentWrite.readList(new ByteReader(requireNonNull(archive.findImportChunk(chunkId)))).stream()
+    return DocumentWrite.readList(new ByteReader(requireNonNull(archive.findImportChunk(chunkId))))
+        .stream()
         .filter(write -> write.documentId().equals(id))
         .findFirst()
         .orElseThrow();

@@ -1,20 +1,20 @@
 package io.docfed.commitlog.state;
 
+import com.google.common.primitives.Longs;
 import io.docfed.commitlog.AmendmentInfo;
-import java.util.Arrays;
+import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.capture.CaptureChunk;
 import io.docfed.commitlog.capture.CaptureLog;
 import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureState;
-import io.docfed.model.io.Codecs;
-import io.docfed.commitlog.protocol.CommitRecord;
-import io.docfed.commitlog.Decision;
-import io.docfed.commitlog.DocumentWrite;
-import java.util.HashMap;
-import io.docfed.storage.KeyValueStore;
-import java.util.List;
-import com.google.common.primitives.Longs;
 import io.docfed.commitlog.capture.MirrorHead;
+import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.model.io.Codecs;
+import io.docfed.storage.KeyValueStore;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** One entry's effect on a live source. See {@link CaptureLog} for its decisions. */
@@ -25,7 +25,8 @@ final class CaptureTransition {
   private final List<KeyValueStore.Entry> writes;
 
   /** The state is the entry's own copy. */
-  CaptureTransition(Archive archive, LogState state, ImportUploads imports, List<KeyValueStore.Entry> writes) {
+  CaptureTransition(
+      Archive archive, LogState state, ImportUploads imports, List<KeyValueStore.Entry> writes) {
     this.archive = archive;
     this.state = state;
     this.imports = imports;
@@ -37,10 +38,12 @@ final class CaptureTransition {
     String sourceName = request.sourceName();
     CaptureState current = state.captures.getOrDefault(sourceName, CaptureState.INITIAL);
     MirrorHead head = current.head();
-    if (current.sequence() == request.sequence() + 1 && current.requestId() == request.requestId()) {
+    if (current.sequence() == request.sequence() + 1
+        && current.requestId() == request.requestId()) {
       return new Decision.Duplicate(0, head.lastCommit());
     }
-    if (current.sequence() != request.sequence() || request.definitionVersion() != state.definitionVersion) {
+    if (current.sequence() != request.sequence()
+        || request.definitionVersion() != state.definitionVersion) {
       return new Decision.Aborted(0);
     }
     CaptureRequest.Change change = request.change();
@@ -49,7 +52,9 @@ final class CaptureTransition {
       return new Decision.Aborted(0);
     }
     List<DocumentWrite> listedWrites =
-        change != null && change.body() instanceof CommitRecord.Capture capture ? capture.writes() : List.of();
+        change != null && change.body() instanceof CommitRecord.Capture capture
+            ? capture.writes()
+            : List.of();
     if (change != null && hasConflict(listedWrites, change.checkedSnapshot(), current.uploadId())) {
       return new Decision.Conflict();
     }
@@ -57,21 +62,29 @@ final class CaptureTransition {
     long conditionCommit = head.conditionCommit();
     if (change != null) {
       lastCommit = appender.applyAsLong(change.body());
-      put(Table.appendNumber(Table.SUPERSEDED_MIRROR_HEADS.createKey(sourceName), lastCommit), Codecs.encode(head::write));
+      put(
+          Table.appendNumber(Table.SUPERSEDED_MIRROR_HEADS.createKey(sourceName), lastCommit),
+          Codecs.encode(head::write));
       if (change.condition() != null) {
         conditionCommit = lastCommit;
-        put(Table.appendNumber(Table.MIRROR_CONDITIONS.createKey(sourceName), lastCommit), Codecs.encode(change.condition()::write));
+        put(
+            Table.appendNumber(Table.MIRROR_CONDITIONS.createKey(sourceName), lastCommit),
+            Codecs.encode(change.condition()::write));
       }
       if (!committedUploadId.isEmpty()) {
         put(Table.IMPORTS.createKey(committedUploadId), Longs.toByteArray(lastCommit));
         imports.endUpload(committedUploadId);
       }
-      if (change.body() instanceof CommitRecord.BulkCapture && change.checkedSnapshot() != CaptureRequest.UNCHECKED) {
+      if (change.body() instanceof CommitRecord.BulkCapture
+          && change.checkedSnapshot() != CaptureRequest.UNCHECKED) {
         state.lastCreate = lastCommit;
       }
     }
     // A renewal of the lease may overlap the holder's upload.
-    boolean keepsUpload = change == null && current.holderId() == request.holderId() && Arrays.equals(current.checkpoint(), request.checkpoint());
+    boolean keepsUpload =
+        change == null
+            && current.holderId() == request.holderId()
+            && Arrays.equals(current.checkpoint(), request.checkpoint());
     if (!keepsUpload) {
       abandonUpload(current, committedUploadId);
     }
@@ -114,14 +127,20 @@ final class CaptureTransition {
       putState(chunk.sourceName(), current.withUploadId(uploadId));
     }
     for (DocumentWrite write : chunk.writes()) {
-      put(CaptureArchive.createBulkChangeKey(write.documentId(), chunk.id()), new byte[] {(byte) write.info().kind().ordinal()});
+      put(
+          CaptureArchive.createBulkChangeKey(write.documentId(), chunk.id()),
+          new byte[] {(byte) write.info().kind().ordinal()});
     }
     state.hasBulkChanges = true;
-    return imports.storeChunk(chunk.id(), Codecs.encode(output -> DocumentWrite.writeList(output, chunk.writes())), state.logMillis);
+    return imports.storeChunk(
+        chunk.id(),
+        Codecs.encode(output -> DocumentWrite.writeList(output, chunk.writes())),
+        state.logMillis);
   }
 
   /** Returns whether an inserted header may have appeared elsewhere since checkedSnapshot. */
-  private boolean hasConflict(List<DocumentWrite> documents, long checkedSnapshot, String ownUploadId) {
+  private boolean hasConflict(
+      List<DocumentWrite> documents, long checkedSnapshot, String ownUploadId) {
     if (checkedSnapshot == CaptureRequest.UNCHECKED) {
       return false;
     }
@@ -132,7 +151,8 @@ final class CaptureTransition {
             .anyMatch(
                 id ->
                     checkedSnapshot < archive.readNumber(Table.DOCUMENT_HEADS.createKey(id))
-                        || checkedSnapshot < archive.getCaptures().findMinSnapshot(id, false, ownUploadId));
+                        || checkedSnapshot
+                            < archive.getCaptures().findMinSnapshot(id, false, ownUploadId));
   }
 
   private void abandonUpload(CaptureState current, String retainedUploadId) {

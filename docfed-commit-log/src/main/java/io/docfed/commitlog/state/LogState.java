@@ -1,9 +1,9 @@
 package io.docfed.commitlog.state;
 
-import io.docfed.commitlog.capture.CaptureState;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.storage.KeyValueStore;
@@ -98,7 +98,9 @@ public final class LogState {
     copy.retention = retention;
     copy.gaps = gaps;
     copy.identity = identity;
-    copy.lastCommitByShard = lastCommitByShard; copy.captures = captures; copy.hasBulkChanges = hasBulkChanges;
+    copy.lastCommitByShard = lastCommitByShard;
+    copy.captures = captures;
+    copy.hasBulkChanges = hasBulkChanges;
     return copy;
   }
 
@@ -150,8 +152,12 @@ public final class LogState {
             : Table.getFirstNumber(lastDefinition.getFirst());
     Archive archive = new Archive(store, state);
     state.lastCommitByShard = archive.readTable(Table.SHARD_HEADS, Longs::fromByteArray);
-    state.captures = archive.readTable(Table.CAPTURES, value -> CaptureState.read(new ByteReader(value)));
-    state.hasBulkChanges = !store.scanKeys(Table.BULK_CHANGES.getStartKey(), Table.BULK_CHANGES.getEndKey(), false, 1).isEmpty();
+    state.captures =
+        archive.readTable(Table.CAPTURES, value -> CaptureState.read(new ByteReader(value)));
+    state.hasBulkChanges =
+        !store
+            .scanKeys(Table.BULK_CHANGES.getStartKey(), Table.BULK_CHANGES.getEndKey(), false, 1)
+            .isEmpty();
     return state;
   }
 }

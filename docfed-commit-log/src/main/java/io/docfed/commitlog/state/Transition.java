@@ -1,7 +1,5 @@
 package io.docfed.commitlog.state;
 
-import io.docfed.commitlog.capture.CaptureChunk;
-import io.docfed.commitlog.capture.CaptureRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +13,8 @@ import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.TransactionRequest;
+import io.docfed.commitlog.capture.CaptureChunk;
+import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.DocumentId;
@@ -65,8 +65,11 @@ final class Transition {
       case Command.AbandonImport(String importId) -> imports.abandonImport(importId);
       case Command.Amend(AmendmentBatch batch) -> commitTransactions(batch.listTransactions());
       case Command.Transact(TransactionRequest request) -> commitTransactions(List.of(request));
-      case Command.Capture(CaptureRequest request) -> new CaptureTransition(archive, state, imports, writes).commitCapture(request, this::appendCaptured);
-      case Command.UploadCapture(CaptureChunk chunk) -> new CaptureTransition(archive, state, imports, writes).storeChunk(chunk);
+      case Command.Capture(CaptureRequest request) ->
+          new CaptureTransition(archive, state, imports, writes)
+              .commitCapture(request, this::appendCaptured);
+      case Command.UploadCapture(CaptureChunk chunk) ->
+          new CaptureTransition(archive, state, imports, writes).storeChunk(chunk);
       case Command.ChangeDefinition request ->
           commitDefinition(request.change(), request.precondition());
       case Command.Upload upload -> storeChunk(upload);
@@ -83,7 +86,8 @@ final class Transition {
     return switch (command) {
       case Command.UploadImport upload -> upload.id().importId();
       case Command.UploadCapture upload -> upload.chunk().id().importId();
-      case Command.Capture(CaptureRequest request) when request.change() != null -> CaptureTransition.getUploadId(request.change().body());
+      case Command.Capture(CaptureRequest request) when request.change() != null ->
+          CaptureTransition.getUploadId(request.change().body());
       case Command.CommitBulkChange request -> request.change().id();
       default -> "";
     };
@@ -146,8 +150,11 @@ final class Transition {
     for (DocumentWrite write : changes.writes()) {
       DocumentId id = write.documentId();
       put(Table.appendNumber(Table.DOCUMENT_COMMITS.createKey(id), number), EMPTY);
-      boolean isCapturedUpdate = changes instanceof CommitRecord.Capture && write.info().kind() == AmendmentInfo.Kind.UPDATE;
-      putNumber((isCapturedUpdate ? Table.CAPTURE_HEADS : Table.DOCUMENT_HEADS).createKey(id), number);
+      boolean isCapturedUpdate =
+          changes instanceof CommitRecord.Capture
+              && write.info().kind() == AmendmentInfo.Kind.UPDATE;
+      putNumber(
+          (isCapturedUpdate ? Table.CAPTURE_HEADS : Table.DOCUMENT_HEADS).createKey(id), number);
       if (write.info().kind() == AmendmentInfo.Kind.CREATE) {
         state.lastCreate = number;
       }
@@ -182,7 +189,8 @@ final class Transition {
     long readSnapshot = request.readSnapshot();
     return readSnapshot >= state.getHorizon()
         && readSnapshot <= state.position.number()
-        && request.writes().stream().allMatch(write -> readSnapshot >= findMinSnapshot(write, request.checksVersion()))
+        && request.writes().stream()
+            .allMatch(write -> readSnapshot >= findMinSnapshot(write, request.checksVersion()))
         && hasAllChunks(request.writes());
   }
 
@@ -192,7 +200,10 @@ final class Transition {
     return Longs.max(
         state.conflictBounds.getMinSnapshot(write),
         archive.readNumber(Table.DOCUMENT_HEADS.createKey(id)),
-        archive.getCaptures().findMinSnapshot(id, checksVersion || write.info().kind() != AmendmentInfo.Kind.UPDATE, ""));
+        archive
+            .getCaptures()
+            .findMinSnapshot(
+                id, checksVersion || write.info().kind() != AmendmentInfo.Kind.UPDATE, ""));
   }
 
   private long appendCaptured(CommitRecord.Body body) {

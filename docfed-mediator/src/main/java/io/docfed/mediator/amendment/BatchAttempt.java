@@ -113,7 +113,8 @@ final class BatchAttempt implements AutoCloseable {
 
   /** An owner's change of other rows commutes with an amendment, unless that expects a version. */
   private AmendmentBatch createBatch(List<PendingAmendment> members, BatchWriter writer) {
-    boolean checksVersion = members.stream().anyMatch(member -> member.request.expectedVersion() != null);
+    boolean checksVersion =
+        members.stream().anyMatch(member -> member.request.expectedVersion() != null);
     return new AmendmentBatch(id, snapshot.number(), writer.prepare(lease), checksVersion);
   }
 

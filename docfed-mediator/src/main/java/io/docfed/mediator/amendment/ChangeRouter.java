@@ -94,7 +94,8 @@ final class ChangeRouter {
                   federation.getSchema().getHeader().fields(), sourceBefore, sourceAfter);
       // A writable root takes part even if no field changes, because it stores the version.
       boolean storesVersion =
-          source.isManaged() && sourceAfter != null
+          source.isManaged()
+              && sourceAfter != null
               && sourceAfter.get(Schema.VERSION_FIELD) != null;
       if (storesVersion || !isUnchanged) {
         Row storedRow = sourcesWithoutRow.remove(source) ? null : sourceBefore;

@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Fills in {@code _version} for the headers of read-only sources. Those cannot store it, but the
- * other fragments of their documents can be amended, so it comes from the commit log. So it does
- * in a federation with a live source, where a commit need not change the header's shard.
+ * other fragments of their documents can be amended, so it comes from the commit log. So it does in
+ * a federation with a live source, where a commit need not change the header's shard.
  */
 public final class VersionOverlay implements SourceClient {
   private final SourceClient sources;
@@ -27,7 +27,8 @@ public final class VersionOverlay implements SourceClient {
   private final List<Shard> writableShards;
   private final boolean hasLiveSource;
 
-  private VersionOverlay(SourceClient sources, CommitLog log, List<Shard> writableShards, boolean hasLiveSource) {
+  private VersionOverlay(
+      SourceClient sources, CommitLog log, List<Shard> writableShards, boolean hasLiveSource) {
     this.hasLiveSource = hasLiveSource;
     this.sources = sources;
     this.log = log;
@@ -40,7 +41,9 @@ public final class VersionOverlay implements SourceClient {
         federation.getShards().stream().filter(shard -> !shard.source().readOnly()).toList();
     boolean hasLiveSource = !federation.listLiveSources().isEmpty();
     return hasLiveSource
-            || (!writableShards.isEmpty() && federation.getRootGroup().sources().stream().anyMatch(VersionOverlay::mayBeReadOnly))
+            || (!writableShards.isEmpty()
+                && federation.getRootGroup().sources().stream()
+                    .anyMatch(VersionOverlay::mayBeReadOnly))
         ? new VersionOverlay(sources, log, writableShards, hasLiveSource)
         : sources;
   }
@@ -88,7 +91,10 @@ public final class VersionOverlay implements SourceClient {
         readVersions(
             result instanceof FindResult found ? found.ids() : ((FetchResult) result).getIds(),
             options);
-    return ResultVersions.replaceVersions(subquery, result, (index, stored) -> hasLiveSource ? Math.max(stored, versions[index]) : versions[index]);
+    return ResultVersions.replaceVersions(
+        subquery,
+        result,
+        (index, stored) -> hasLiveSource ? Math.max(stored, versions[index]) : versions[index]);
   }
 
   private long[] readVersions(IdList ids, CallOptions options) {

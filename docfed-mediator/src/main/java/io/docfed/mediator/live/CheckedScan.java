@@ -1,17 +1,21 @@
 package io.docfed.mediator.live;
 
-import io.docfed.mediator.read.AssembledDocument;
-import java.util.Comparator;
-import io.docfed.model.id.DocumentId;
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.commitlog.capture.InvalidRow;
+import io.docfed.mediator.read.AssembledDocument;
+import io.docfed.mediator.read.Scan;
+import io.docfed.model.id.DocumentId;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.docfed.mediator.read.Scan;
-import static java.util.Objects.requireNonNull;
 
-/** A scan that fails with SOURCE_ERROR once it reaches a document that an invalid row leaves unknown. */
+/**
+ * A scan that fails with SOURCE_ERROR once it reaches a document that an invalid row leaves
+ * unknown.
+ */
 final class CheckedScan implements Iterator<AssembledDocument> {
   private final Iterator<AssembledDocument> documents;
   private final Map<DocumentId, InvalidRow> incompleteDocuments;
@@ -21,7 +25,10 @@ final class CheckedScan implements Iterator<AssembledDocument> {
   private final @Nullable InvalidRow firstUncertainRow;
 
   CheckedScan(
-      Iterator<AssembledDocument> documents, Scan scan, List<InvalidRow> uncertainRows, Map<DocumentId, InvalidRow> incompleteDocuments) {
+      Iterator<AssembledDocument> documents,
+      Scan scan,
+      List<InvalidRow> uncertainRows,
+      Map<DocumentId, InvalidRow> incompleteDocuments) {
     this.documents = documents;
     this.incompleteDocuments = incompleteDocuments;
     idOrder = scan.order().descending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
@@ -53,7 +60,8 @@ final class CheckedScan implements Iterator<AssembledDocument> {
       throw InvalidRowCheck.createError(firstUncertainRow);
     }
     AssembledDocument document = documents.next();
-    if (firstUncertainRow != null && idOrder.compare(getId(firstUncertainRow), document.id()) <= 0) {
+    if (firstUncertainRow != null
+        && idOrder.compare(getId(firstUncertainRow), document.id()) <= 0) {
       throw InvalidRowCheck.createError(firstUncertainRow);
     }
     InvalidRow row = incompleteDocuments.get(document.id());

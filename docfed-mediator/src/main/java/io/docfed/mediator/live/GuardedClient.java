@@ -1,27 +1,31 @@
 package io.docfed.mediator.live;
 
-import java.util.concurrent.CompletableFuture;
-import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.id.IdList;
 import io.docfed.commitlog.capture.InvalidRow;
-import java.util.Map;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.capture.MirrorHeads;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
-import io.docfed.source.client.SourceClient;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.source.client.SourceClient;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Fails an amendment's reads of a mirror that is stale, or lacks a row of the document. */
 record GuardedClient(LiveSources live, SourceClient client) implements SourceClient {
   @Override
-  public <R> CompletableFuture<Response<R>> send(Shard shard, Subquery<R> subquery, CallOptions options) {
+  public <R> CompletableFuture<Response<R>> send(
+      Shard shard, Subquery<R> subquery, CallOptions options) {
     try {
       if (shard.source().isLive()) {
-        checkMirror(shard.source(), subquery instanceof Subquery.Fetch fetch ? fetch.ids() : IdList.EMPTY, options.deadline());
+        checkMirror(
+            shard.source(),
+            subquery instanceof Subquery.Fetch fetch ? fetch.ids() : IdList.EMPTY,
+            options.deadline());
       }
     } catch (DocfedException e) {
       return CompletableFuture.failedFuture(e);
@@ -33,13 +37,17 @@ record GuardedClient(LiveSources live, SourceClient client) implements SourceCli
   private void checkMirror(Source source, IdList ids, Deadline deadline) {
     MirrorHeads heads = live.getKnownHeads();
     MirrorCondition condition = live.getCondition(source, heads.getHead(source.name()), deadline);
-    String problem = condition.isAvailable() ? LiveSources.findStaleness(source, heads) : GuardedReader.NOT_LOADED;
+    String problem =
+        condition.isAvailable()
+            ? LiveSources.findStaleness(source, heads)
+            : GuardedReader.NOT_LOADED;
     if (problem != null) {
       throw LiveSources.createStaleError(Map.of(source.name(), problem));
     }
     InvalidRowCheck.checkAllAreListed(source, condition);
     for (Source other : live.getSources()) {
-      for (InvalidRow row : live.getCondition(other, heads.getHead(other.name()), deadline).invalidRows()) {
+      for (InvalidRow row :
+          live.getCondition(other, heads.getHead(other.name()), deadline).invalidRows()) {
         DocumentId id = row.key().id();
         if (id != null && ids.contains(id) && (other.equals(source) || row.hasSharedId())) {
           throw InvalidRowCheck.createError(row);

@@ -1,45 +1,46 @@
 package io.docfed.mediator.live;
 
-import io.docfed.mediator.read.AssembledDocument;
-import io.docfed.model.id.DocumentId;
-import io.docfed.mediator.read.DocumentReader;
-import io.docfed.mediator.read.DocumentReaderFactory;
-import io.docfed.model.expression.Expression;
-import io.docfed.planner.logical.Expressions;
-import io.docfed.model.catalog.Federation;
-import io.docfed.model.schema.Field;
-import io.docfed.model.subquery.FieldFilter;
-import io.docfed.planner.rewrite.FilterNormalizer;
-import io.docfed.mediator.read.Freshness;
-import java.util.HashSet;
-import io.docfed.mediator.read.HeaderAggregation;
-import io.docfed.model.id.IdList;
-import java.time.Instant;
-import io.docfed.commitlog.capture.InvalidRow;
-import io.docfed.mediator.read.ItemAggregation;
-import java.util.Iterator;
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
-import java.util.Map;
+import com.google.common.collect.Sets;
+import io.docfed.commitlog.capture.InvalidRow;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.capture.MirrorHead;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import io.docfed.mediator.read.AssembledDocument;
+import io.docfed.mediator.read.DocumentReader;
+import io.docfed.mediator.read.DocumentReaderFactory;
+import io.docfed.mediator.read.Freshness;
+import io.docfed.mediator.read.HeaderAggregation;
+import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.mediator.read.Scan;
-import io.docfed.model.schema.Schema;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import io.docfed.model.catalog.Shard;
-import io.docfed.model.change.Snapshot;
-import io.docfed.model.catalog.Source;
 import io.docfed.mediator.read.SubqueryTrace;
-import java.util.TreeMap;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ViewSelector;
-import static java.util.Objects.requireNonNull;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the live sources that each read could depend on, and records their freshness. Only a
@@ -70,7 +71,8 @@ final class GuardedReader implements DocumentReader {
   private DocumentReader reader;
   private boolean usesViews;
 
-  private GuardedReader(Factory factory, QueryContext context, Snapshot snapshot, ReaderOptions options) {
+  private GuardedReader(
+      Factory factory, QueryContext context, Snapshot snapshot, ReaderOptions options) {
     this.factory = factory;
     this.context = context;
     this.snapshot = snapshot;
@@ -84,7 +86,9 @@ final class GuardedReader implements DocumentReader {
   /** Fails, or marks the answer as partial, if the filter and the fields need a stale source. */
   private InvalidRowCheck checkSources(Expression filter, Set<Field> fields) {
     List<FieldFilter> headerFilters =
-        new FilterNormalizer(federation, options.parameters()).normalize(Expressions.and(options.rowFilter(), filter)).getHeaderFilters();
+        new FilterNormalizer(federation, options.parameters())
+            .normalize(Expressions.and(options.rowFilter(), filter))
+            .getHeaderFilters();
     Set<Source> relevantSources =
         Projection.of(federation.getSchema(), Sets.union(fields, Set.of(Schema.VERSION_FIELD)))
             .findSources(new ViewSelector(federation), headerFilters);
@@ -95,9 +99,13 @@ final class GuardedReader implements DocumentReader {
       MirrorHead head = mirrors.headsBySource().get(source.name());
       MirrorCondition condition = factory.live().getCondition(source, head, context.getDeadline());
       boolean isRelevant = relevantSources.contains(source);
-      String problem = condition.isAvailable() ? mirrors.problemsBySource().get(source.name()) : NOT_LOADED;
+      String problem =
+          condition.isAvailable() ? mirrors.problemsBySource().get(source.name()) : NOT_LOADED;
       if (isRelevant && condition.isAvailable()) {
-        context.getFreshness().recordSource(source.name(), Instant.ofEpochMilli(requireNonNull(head).freshAsOf().wallMillis()));
+        context
+            .getFreshness()
+            .recordSource(
+                source.name(), Instant.ofEpochMilli(requireNonNull(head).freshAsOf().wallMillis()));
       }
       if (isRelevant && problem != null) {
         problems.put(source.name(), problem);
@@ -121,13 +129,21 @@ final class GuardedReader implements DocumentReader {
     context.excludeShards(Lists.transform(federation.getShards(source), Shard::getName));
     if (usesViews) {
       usesViews = false;
-      reader = factory.readers().open(context, snapshot, new ReaderOptions(options.parameters(), true, false, options.trace(), options.rowFilter()));
+      reader =
+          factory
+              .readers()
+              .open(
+                  context,
+                  snapshot,
+                  new ReaderOptions(
+                      options.parameters(), true, false, options.trace(), options.rowFilter()));
     }
   }
 
   /** Returns the fields that decide which documents match. */
   private Set<Field> collectFilterFields(Expression filter) {
-    return Sets.union(InvalidRowCheck.collectFields(filter), InvalidRowCheck.collectFields(options.rowFilter()));
+    return Sets.union(
+        InvalidRowCheck.collectFields(filter), InvalidRowCheck.collectFields(options.rowFilter()));
   }
 
   private static Set<Field> collectFields(Projection projection) {
@@ -138,7 +154,8 @@ final class GuardedReader implements DocumentReader {
     return fields;
   }
 
-  private static Set<Field> collectFields(List<Field> headerFields, List<? extends Expression> expressions) {
+  private static Set<Field> collectFields(
+      List<Field> headerFields, List<? extends Expression> expressions) {
     Set<Field> fields = new HashSet<>(headerFields);
     expressions.forEach(expression -> Projection.collectFields(expression, fields));
     return fields;
@@ -161,7 +178,7 @@ final class GuardedReader implements DocumentReader {
     Set<Field> searchFields = new HashSet<>(collectFilterFields(scan.filter()));
     Optional.ofNullable(scan.order().field()).ifPresent(searchFields::add);
     Set<Field> fields = new HashSet<>(Sets.union(searchFields, collectFields(scan.projection())));
-    
+
     if (scan.retainer() != null) {
       fields.addAll(collectFields(scan.retainer().getProjection()));
     }
@@ -169,13 +186,15 @@ final class GuardedReader implements DocumentReader {
     if (invalidRows.isEmpty()) {
       return reader.scan(scan);
     }
-    List<InvalidRow> uncertainRows = invalidRows.findUncertainRows(scan.filter(), searchFields, reader);
+    List<InvalidRow> uncertainRows =
+        invalidRows.findUncertainRows(scan.filter(), searchFields, reader);
     return new CheckedScan(
         reader.scan(scan), scan, uncertainRows, invalidRows.findIncompleteDocuments(fields));
   }
 
   @Override
-  public Iterator<AssembledDocument> fetch(List<DocumentId> ids, Projection projection, Expression matchedFilter) {
+  public Iterator<AssembledDocument> fetch(
+      List<DocumentId> ids, Projection projection, Expression matchedFilter) {
     Set<Field> fields = collectFields(projection);
     checkSources(matchedFilter, fields).checkIds(ids, fields);
     return reader.fetch(ids, projection, matchedFilter);
@@ -195,12 +214,14 @@ final class GuardedReader implements DocumentReader {
 
   @Override
   public void aggregateItems(ItemAggregation aggregation, ItemAggregation.Sink sink) {
-    checkAllMatches(aggregation.filter(), collectFields(aggregation.headerFields(), aggregation.aggregates()));
+    checkAllMatches(
+        aggregation.filter(), collectFields(aggregation.headerFields(), aggregation.aggregates()));
     reader.aggregateItems(aggregation, sink);
   }
 
   @Override
-  public List<@Nullable Object[]> aggregateDocuments(Expression filter, List<Expression.ItemAggregate> aggregates, IdList ids) {
+  public List<@Nullable Object[]> aggregateDocuments(
+      Expression filter, List<Expression.ItemAggregate> aggregates, IdList ids) {
     Set<Field> fields = collectFields(List.of(), aggregates);
     checkSources(filter, fields).checkIds(ids, fields);
     return reader.aggregateDocuments(filter, aggregates, ids);
@@ -212,7 +233,8 @@ final class GuardedReader implements DocumentReader {
   }
 
   @Override
-  public boolean canAggregateDocuments(Expression filter, Expression.ItemAggregate aggregate, Expression reads) {
+  public boolean canAggregateDocuments(
+      Expression filter, Expression.ItemAggregate aggregate, Expression reads) {
     return reader.canAggregateDocuments(filter, aggregate, reads);
   }
 

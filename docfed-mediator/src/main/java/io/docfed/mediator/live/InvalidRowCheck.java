@@ -1,35 +1,36 @@
 package io.docfed.mediator.live;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import io.docfed.model.expression.ComparisonOperator;
-import io.docfed.model.schema.DataType;
-import io.docfed.model.DocfedException;
-import io.docfed.model.value.Document;
-import io.docfed.model.id.DocumentId;
-import io.docfed.mediator.read.DocumentReader;
-import io.docfed.model.ErrorCode;
-import io.docfed.model.expression.EvaluationContext;
-import io.docfed.model.expression.Expression;
-import io.docfed.planner.logical.Expressions;
-import io.docfed.model.catalog.Federation;
-import io.docfed.model.schema.Field;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.docfed.model.expression.Interpreter;
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.commitlog.capture.InvalidRow;
-import java.util.List;
-import java.util.Map;
 import io.docfed.commitlog.capture.MirrorCondition;
-import io.docfed.model.subquery.Order;
+import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.mediator.read.Scan;
-import io.docfed.model.schema.Schema;
-import java.util.Set;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
-import static java.util.Objects.requireNonNull;
+import io.docfed.model.expression.ComparisonOperator;
+import io.docfed.model.expression.EvaluationContext;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.expression.Interpreter;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.value.Document;
+import io.docfed.planner.logical.Expressions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Decides which invalid rows one read could depend on. The mirrors and the views lack those rows,
@@ -58,7 +59,13 @@ final class InvalidRowCheck {
       throw new DocfedException(
           ErrorCode.SOURCE_ERROR,
           "source %s has over %d invalid rows, such as: %s"
-              .formatted(source, MirrorCondition.MAX_INVALID_ROWS, condition.invalidRows().stream().map(InvalidRow::problem).findFirst().orElse("")));
+              .formatted(
+                  source,
+                  MirrorCondition.MAX_INVALID_ROWS,
+                  condition.invalidRows().stream()
+                      .map(InvalidRow::problem)
+                      .findFirst()
+                      .orElse("")));
     }
   }
 
@@ -74,7 +81,8 @@ final class InvalidRowCheck {
       if (!isRelevant) {
         continue;
       }
-      List<Field> fields = source.getView(federation.getSchema().getFragment(row.key().fragmentIndex())).fields();
+      List<Field> fields =
+          source.getView(federation.getSchema().getFragment(row.key().fragmentIndex())).fields();
       if (fields.contains(Schema.VERSION_FIELD)) {
         rootHeaders.add(row);
       } else if (row.key().id() != null) {
@@ -108,7 +116,9 @@ final class InvalidRowCheck {
   /** Throws SOURCE_ERROR if the header or one of the fields is unknown for any of the ids. */
   void checkIds(Iterable<DocumentId> ids, Set<Field> fields) {
     Map<DocumentId, InvalidRow> rowsById = findIncompleteDocuments(fields);
-    rootHeaders.stream().filter(row -> row.key().id() != null).forEach(row -> rowsById.put(requireNonNull(row.key().id()), row));
+    rootHeaders.stream()
+        .filter(row -> row.key().id() != null)
+        .forEach(row -> rowsById.put(requireNonNull(row.key().id()), row));
     for (DocumentId id : ids) {
       if (rowsById.containsKey(id)) {
         throw createError(rowsById.get(id));
@@ -121,13 +131,20 @@ final class InvalidRowCheck {
    * fields is unknown. The fields include those that the filter and the row filter read.
    */
   List<InvalidRow> findUncertainRows(Expression filter, Set<Field> fields, DocumentReader reader) {
-    List<Expression> conjuncts = Expressions.getConjuncts(Expressions.and(options.rowFilter(), filter));
+    List<Expression> conjuncts =
+        Expressions.getConjuncts(Expressions.and(options.rowFilter(), filter));
     List<InvalidRow> uncertain = new ArrayList<>();
-    rootHeaders.stream().filter(row -> conjuncts.stream().noneMatch(conjunct -> excludesHeader(conjunct, row))).forEach(uncertain::add);
+    rootHeaders.stream()
+        .filter(row -> conjuncts.stream().noneMatch(conjunct -> excludesHeader(conjunct, row)))
+        .forEach(uncertain::add);
     parts.stream()
         .filter(part -> !Collections.disjoint(part.fields(), fields))
-        .collect(Collectors.groupingBy(UnknownPart::fields, Collectors.mapping(UnknownPart::row, Collectors.toList())))
-        .forEach((unknownFields, rows) -> uncertain.addAll(selectPossibleMatches(rows, unknownFields, filter, reader)));
+        .collect(
+            Collectors.groupingBy(
+                UnknownPart::fields, Collectors.mapping(UnknownPart::row, Collectors.toList())))
+        .forEach(
+            (unknownFields, rows) ->
+                uncertain.addAll(selectPossibleMatches(rows, unknownFields, filter, reader)));
     return uncertain;
   }
 
@@ -137,11 +154,15 @@ final class InvalidRowCheck {
       return isIdLookup(conjunct);
     }
     if (!collectFields(conjunct).stream()
-        .allMatch(field -> federation.getGroup(field).isRoot() && !row.unknownFields().contains(field.index()))) {
+        .allMatch(
+            field ->
+                federation.getGroup(field).isRoot()
+                    && !row.unknownFields().contains(field.index()))) {
       return false;
     }
     EvaluationContext context = new EvaluationContext(options.parameters());
-    context.setDocument(new Document(id == null ? DocumentId.of(0) : id, List.of(List.of(row.values()))));
+    context.setDocument(
+        new Document(id == null ? DocumentId.of(0) : id, List.of(List.of(row.values()))));
     try {
       return !Interpreter.isTrue(conjunct, context);
     } catch (DocfedException _) {
@@ -154,14 +175,16 @@ final class InvalidRowCheck {
   private static boolean isIdLookup(Expression conjunct) {
     boolean isEquality =
         conjunct instanceof Expression.InList
-            || (conjunct instanceof Expression.Comparison comparison && comparison.operator() == ComparisonOperator.EQUAL);
+            || (conjunct instanceof Expression.Comparison comparison
+                && comparison.operator() == ComparisonOperator.EQUAL);
     return isEquality
         && conjunct.children().getFirst() instanceof Expression.Identity
         && conjunct.children().stream().skip(1).allMatch(Expressions::isConstant);
   }
 
   /** Evaluates the conjuncts that need none of unknownFields. */
-  private List<InvalidRow> selectPossibleMatches(List<InvalidRow> rows, Set<Field> unknownFields, Expression filter, DocumentReader reader) {
+  private List<InvalidRow> selectPossibleMatches(
+      List<InvalidRow> rows, Set<Field> unknownFields, Expression filter, DocumentReader reader) {
     if (!Collections.disjoint(collectFields(options.rowFilter()), unknownFields)) {
       return rows;
     }
@@ -170,13 +193,24 @@ final class InvalidRowCheck {
     conjuncts.add(
         new Expression.InList(
             new Expression.Identity(idType),
-            rows.stream().<Expression>map(row -> new Expression.Literal(requireNonNull(row.key().id()).getStoredValue(), idType)).toList()));
+            rows.stream()
+                .<Expression>map(
+                    row ->
+                        new Expression.Literal(
+                            requireNonNull(row.key().id()).getStoredValue(), idType))
+                .toList()));
     Expressions.getConjuncts(filter).stream()
         .filter(conjunct -> Collections.disjoint(collectFields(conjunct), unknownFields))
         .forEach(conjuncts::add);
     Set<DocumentId> matchingIds = new HashSet<>();
     reader
-        .scan(new Scan(Expressions.and(conjuncts), Order.IDENTITY_ASCENDING, null, rows.size(), Projection.EMPTY))
+        .scan(
+            new Scan(
+                Expressions.and(conjuncts),
+                Order.IDENTITY_ASCENDING,
+                null,
+                rows.size(),
+                Projection.EMPTY))
         .forEachRemaining(document -> matchingIds.add(document.id()));
     return rows.stream().filter(row -> matchingIds.contains(row.key().id())).toList();
   }

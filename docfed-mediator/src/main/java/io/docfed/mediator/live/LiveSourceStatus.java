@@ -1,17 +1,17 @@
 package io.docfed.mediator.live;
 
-import java.util.ArrayList;
+import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.CaptureStatus;
-import io.docfed.commitlog.CommitLog;
-import io.docfed.model.Deadline;
-import io.docfed.model.catalog.Federation;
-import java.util.List;
-import java.util.Map;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.capture.MirrorHeads;
-import org.jspecify.annotations.Nullable;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a live source, for operators.
@@ -19,7 +19,8 @@ import io.docfed.model.catalog.Source;
  * @param state {@code loading}, {@code streaming}, {@code lagging}, {@code resynchronizing} or
  *     {@code disconnected}
  * @param node the node that holds, or last held, the capture lease
- * @param lagMs an upper bound of how far the mirror is behind its database, or null if none is known
+ * @param lagMs an upper bound of how far the mirror is behind its database, or null if none is
+ *     known
  * @param retainedWalBytes what the database keeps for the source's slot, as last reported
  * @param invalidRowCount the listed invalid rows
  */
@@ -32,7 +33,8 @@ public record LiveSourceStatus(
     @Nullable Long retainedWalBytes,
     @Nullable Integer invalidRowCount) {
 
-  public static List<LiveSourceStatus> readAll(Federation federation, CommitLog log, Deadline deadline) {
+  public static List<LiveSourceStatus> readAll(
+      Federation federation, CommitLog log, Deadline deadline) {
     List<LiveSourceStatus> statuses = new ArrayList<>();
     if (federation.listLiveSources().isEmpty()) {
       return statuses;
@@ -41,13 +43,16 @@ public record LiveSourceStatus(
     MirrorHeads heads = log.readHead(deadline).mirrors();
     for (Source source : federation.listLiveSources()) {
       CaptureStatus status = states.getOrDefault(source.name(), CaptureState.INITIAL).status();
-      MirrorCondition condition = log.getCaptureLog().readCondition(source.name(), heads.getHead(source.name()), deadline);
+      MirrorCondition condition =
+          log.getCaptureLog().readCondition(source.name(), heads.getHead(source.name()), deadline);
       long lagMillis = heads.getLagMillis(source.name());
       statuses.add(
           new LiveSourceStatus(
               source.name(),
               describeState(status, condition, LiveSources.findStaleness(source, heads) != null),
-              status.detail().isEmpty() && !condition.invalidRows().isEmpty() ? condition.invalidRows().getFirst().problem() : status.detail(),
+              status.detail().isEmpty() && !condition.invalidRows().isEmpty()
+                  ? condition.invalidRows().getFirst().problem()
+                  : status.detail(),
               status.nodeName(),
               lagMillis == Long.MAX_VALUE ? null : lagMillis,
               status.retainedBytes(),
@@ -56,9 +61,11 @@ public record LiveSourceStatus(
     return statuses;
   }
 
-  private static String describeState(CaptureStatus status, MirrorCondition condition, boolean isStale) {
+  private static String describeState(
+      CaptureStatus status, MirrorCondition condition, boolean isStale) {
     return switch (status.phase()) {
-      case CONNECTING -> status.detail().isEmpty() && !condition.isAvailable() ? "loading" : "disconnected";
+      case CONNECTING ->
+          status.detail().isEmpty() && !condition.isAvailable() ? "loading" : "disconnected";
       case LOADING -> "loading";
       case RESYNCHRONIZING -> "resynchronizing";
       case STREAMING -> isStale ? "lagging" : "streaming";

@@ -1,35 +1,36 @@
 package io.docfed.mediator.live;
 
-import java.util.concurrent.atomic.AtomicReference;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.util.stream.Collectors;
 import io.docfed.commitlog.CommitLog;
-import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
-import io.docfed.mediator.read.DocumentReaderFactory;
-import java.time.Duration;
-import io.docfed.model.ErrorCode;
-import io.docfed.model.catalog.Federation;
-import io.docfed.mediator.read.Freshness;
-import java.util.HashMap;
-import io.docfed.commitlog.capture.LeaderTime;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
-import java.util.Map;
+import io.docfed.commitlog.capture.LeaderTime;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.commitlog.capture.MirrorHeads;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import io.docfed.mediator.read.QueryContext;
-import io.docfed.model.change.Snapshot;
 import io.docfed.mediator.query.SnapshotProvider;
+import io.docfed.mediator.read.DocumentReaderFactory;
+import io.docfed.mediator.read.Freshness;
+import io.docfed.mediator.read.QueryContext;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.change.Snapshot;
 import io.docfed.source.client.SourceClient;
-import static java.util.Objects.requireNonNull;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One mediator's knowledge of the mirrors of its live sources. Thread-safe. */
 public final class LiveSources implements SnapshotProvider {
@@ -50,13 +51,15 @@ public final class LiveSources implements SnapshotProvider {
   private final CommitLog log;
   private final List<Source> sources;
   private final Cache<ConditionKey, MirrorCondition> conditions;
-  private final AtomicReference<KnownClock> knownClock = new AtomicReference<>(new KnownClock(0, Deadline.after(Duration.ZERO)));
+  private final AtomicReference<KnownClock> knownClock =
+      new AtomicReference<>(new KnownClock(0, Deadline.after(Duration.ZERO)));
 
   public LiveSources(Federation federation, CommitLog log) {
     this.federation = federation;
     this.log = log;
     sources = federation.listLiveSources();
-    conditions = CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4L * sources.size()).build();
+    conditions =
+        CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4L * sources.size()).build();
   }
 
   /** Returns a factory whose readers check the mirrors that they need. */
@@ -94,12 +97,16 @@ public final class LiveSources implements SnapshotProvider {
       Snapshot snapshot = log.resolveSnapshot(number, deadline);
       Freshness.Mirrors known = freshness.findMirrors();
       if (known == null || known.snapshot() != number) {
-        freshness.setMirrors(new Freshness.Mirrors(number, log.getCaptureLog().readHeads(number, deadline), Map.of()));
+        freshness.setMirrors(
+            new Freshness.Mirrors(
+                number, log.getCaptureLog().readHeads(number, deadline), Map.of()));
       }
       return snapshot;
     }
     LogHead head = readComparableHead(deadline);
-    return freshness.requiresCurrentData() ? awaitCurrentData(head, context) : recordHead(head, _ -> true, freshness);
+    return freshness.requiresCurrentData()
+        ? awaitCurrentData(head, context)
+        : recordHead(head, _ -> true, freshness);
   }
 
   /** After a leader change, every lag is unknown until the source's next barrier. */
@@ -114,7 +121,10 @@ public final class LiveSources implements SnapshotProvider {
       }
       if (clock.transition().isExpired()
           || deadline.getRemainingNanos() < CLOCK_CHANGE_TIMEOUT.toNanos()
-          || sources.stream().allMatch(source -> now.isComparableTo(head.mirrors().getHead(source.name()).freshAsOf()))) {
+          || sources.stream()
+              .allMatch(
+                  source ->
+                      now.isComparableTo(head.mirrors().getHead(source.name()).freshAsOf()))) {
         return head;
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -124,9 +134,15 @@ public final class LiveSources implements SnapshotProvider {
   /** Waits until each mirror has passed a barrier that was emitted after the first head's time. */
   private Snapshot awaitCurrentData(LogHead first, QueryContext context) {
     Deadline deadline = context.getDeadline();
-    Deadline wait = Deadline.after(Duration.ofNanos(Math.min(CURRENT_DATA_TIMEOUT.toNanos(), deadline.getRemainingNanos() / 2)));
+    Deadline wait =
+        Deadline.after(
+            Duration.ofNanos(
+                Math.min(CURRENT_DATA_TIMEOUT.toNanos(), deadline.getRemainingNanos() / 2)));
     LeaderTime start = first.mirrors().time();
-    Predicate<MirrorHead> isCurrent = mirror -> start.isComparableTo(mirror.freshAsOf()) && start.getMillisSince(mirror.freshAsOf()) < 0;
+    Predicate<MirrorHead> isCurrent =
+        mirror ->
+            start.isComparableTo(mirror.freshAsOf())
+                && start.getMillisSince(mirror.freshAsOf()) < 0;
     for (LogHead head = first; ; head = readComparableHead(deadline)) {
       MirrorHeads mirrors = head.mirrors();
       if (!start.isComparableTo(mirrors.time())) {
@@ -137,7 +153,8 @@ public final class LiveSources implements SnapshotProvider {
               .allMatch(
                   source ->
                       isCurrent.test(mirrors.getHead(source.name()))
-                          || mirrors.getLagMillis(source.name()) > CURRENT_DATA_TIMEOUT.toMillis())) {
+                          || mirrors.getLagMillis(source.name())
+                              > CURRENT_DATA_TIMEOUT.toMillis())) {
         return recordHead(head, isCurrent, context.getFreshness());
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -155,7 +172,8 @@ public final class LiveSources implements SnapshotProvider {
         problems.put(source.name(), problem);
       }
     }
-    freshness.setMirrors(new Freshness.Mirrors(head.snapshot().number(), head.mirrors().headsBySource(), problems));
+    freshness.setMirrors(
+        new Freshness.Mirrors(head.snapshot().number(), head.mirrors().headsBySource(), problems));
     return head.snapshot();
   }
 
@@ -168,7 +186,8 @@ public final class LiveSources implements SnapshotProvider {
     }
     return lagMillis == Long.MAX_VALUE
         ? "has not reported from its database since the commit log's leader started"
-        : "may lag %d s behind its database, and max_staleness is %d s".formatted(Math.ceilDiv(lagMillis, 1000), limit.toSeconds());
+        : "may lag %d s behind its database, and max_staleness is %d s"
+            .formatted(Math.ceilDiv(lagMillis, 1000), limit.toSeconds());
   }
 
   MirrorHeads getKnownHeads() {

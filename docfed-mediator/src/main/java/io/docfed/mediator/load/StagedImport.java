@@ -114,9 +114,11 @@ final class StagedImport implements AutoCloseable {
         continue;
       }
       Document part = source.select(document);
-      if (!source.isManaged() && (federation.getRootGroup().sources().contains(source) || hasValues(part))) {
+      if (!source.isManaged()
+          && (federation.getRootGroup().sources().contains(source) || hasValues(part))) {
         throw location.createError(
-            "the document has values that belong to the %s source %s".formatted(source.isLive() ? "live" : "read-only", source));
+            "the document has values that belong to the %s source %s"
+                .formatted(source.isLive() ? "live" : "read-only", source));
       }
       if (source.isManaged() && !part.isEmpty()) {
         Load load =

@@ -1,8 +1,8 @@
 package io.docfed.mediator.query;
 
-import io.docfed.mediator.read.QueryContext;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +22,4 @@ public interface SnapshotProvider {
 
   /** See {@link CommitLog#containsPosition}. */
   boolean containsPosition(LogPosition position, Deadline deadline);
-
-  
 }

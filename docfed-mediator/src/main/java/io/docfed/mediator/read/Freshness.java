@@ -1,11 +1,11 @@
 package io.docfed.mediator.read;
 
+import io.docfed.commitlog.capture.MirrorHead;
 import java.time.Instant;
 import java.util.Map;
-import io.docfed.commitlog.capture.MirrorHead;
-import org.jspecify.annotations.Nullable;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What one request requires of the live sources, and what its answer says of them. Thread-safe. */
 public final class Freshness {
@@ -14,7 +14,8 @@ public final class Freshness {
    *
    * @param problemsBySource why each stale source is stale
    */
-  public record Mirrors(long snapshot, Map<String, MirrorHead> headsBySource, Map<String, String> problemsBySource) {}
+  public record Mirrors(
+      long snapshot, Map<String, MirrorHead> headsBySource, Map<String, String> problemsBySource) {}
 
   private final SortedMap<String, Instant> timesBySource = new TreeMap<>();
   private volatile boolean requiresCurrentData;

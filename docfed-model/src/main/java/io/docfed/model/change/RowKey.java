@@ -1,12 +1,12 @@
 package io.docfed.model.change;
 
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import java.util.Comparator;
-import io.docfed.model.id.DocumentId;
-import org.jspecify.annotations.Nullable;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Values;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies a row of a live source. Keys are ordered by document, fragment and item.
@@ -16,7 +16,10 @@ import io.docfed.model.value.Values;
  * @param unmappedText null for a valid key, else the owner's spelling of it
  */
 public record RowKey(
-    @Nullable DocumentId id, int fragmentIndex, @Nullable Object itemKey, @Nullable String unmappedText)
+    @Nullable DocumentId id,
+    int fragmentIndex,
+    @Nullable Object itemKey,
+    @Nullable String unmappedText)
     implements Comparable<RowKey> {
 
   public static RowKey of(DocumentId id, int fragmentIndex, @Nullable Object itemKey) {
@@ -49,7 +52,8 @@ public record RowKey(
         : compareNullsFirst(unmappedText, other.unmappedText, String::compareTo);
   }
 
-  private static <T> int compareNullsFirst(@Nullable T left, @Nullable T right, Comparator<T> order) {
+  private static <T> int compareNullsFirst(
+      @Nullable T left, @Nullable T right, Comparator<T> order) {
     return left == null || right == null
         ? Boolean.compare(left != null, right != null)
         : order.compare(left, right);

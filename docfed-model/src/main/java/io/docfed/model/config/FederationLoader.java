@@ -150,10 +150,15 @@ public final class FederationLoader {
   private static void checkLiveHeaderParts(Federation federation, ConfigNode sourcesNode) {
     for (ViewGroup group : federation.getGroups()) {
       for (Source source : group.sources()) {
-        if (source.isLive() && group.fragment().isHeader() && !group.isRoot() && group.sources().size() > 1) {
+        if (source.isLive()
+            && group.fragment().isHeader()
+            && !group.isRoot()
+            && group.sources().size() > 1) {
           throw sourcesNode
               .get(source.name())
-              .createError("mode: live does not support a partition of %s, which is not in the header's first part".formatted(group.fields()));
+              .createError(
+                  "mode: live does not support a partition of %s, which is not in the header's first part"
+                      .formatted(group.fields()));
         }
       }
     }

@@ -46,8 +46,6 @@ final class SourceReader {
   private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5}) ?([smh])");
   private static final Duration DEFAULT_MAX_STALENESS = Duration.ofSeconds(5);
 
-  
-
   private final Schema schema;
   private final ConfigNode entry;
   private final Optional<ConfigNode> template;
@@ -133,8 +131,7 @@ final class SourceReader {
       throw readOnly.get().createError("cannot be combined with mode");
     }
     for (SourceMode candidate : SourceMode.values()) {
-      if (candidate.getConfigName().equals(mode.get().asString())
-          ) {
+      if (candidate.getConfigName().equals(mode.get().asString())) {
         return Optional.of(candidate);
       }
     }

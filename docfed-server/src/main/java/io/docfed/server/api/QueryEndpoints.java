@@ -1,8 +1,5 @@
 package io.docfed.server.api;
 
-import java.util.Collections;
-import java.time.Instant;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -35,10 +32,13 @@ import io.docfed.server.request.Operation;
 import io.netty.handler.codec.http.HttpMethod;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +57,9 @@ public final class QueryEndpoints {
           "max_collection_size",
           "numbers_as_strings",
           "use_views",
-          "time_zone", "freshness", "snapshot");
+          "time_zone",
+          "freshness",
+          "snapshot");
   private static final List<String> QUERY_FIELDS =
       Stream.concat(
               FIRST_PAGE_FIELDS.stream(), Stream.of("cursor", "timeout_ms", "describe_columns"))
@@ -109,7 +111,8 @@ public final class QueryEndpoints {
       exchange.checkOrdinaryBodySize();
       QueryRequest query = parseQuery(fields);
       request.describe(query.sql(), query.parameters());
-      return queries.execute(query, exchange.getPrincipal(), startRequest(exchange, fields, timeoutMillis));
+      return queries.execute(
+          query, exchange.getPrincipal(), startRequest(exchange, fields, timeoutMillis));
     }
     for (String name : FIRST_PAGE_FIELDS) {
       if (fields.has(name)) {
@@ -123,7 +126,8 @@ public final class QueryEndpoints {
     return queries.resume(cursor, exchange.getPrincipal(), request.start(timeoutMillis));
   }
 
-  private static QueryContext startRequest(Exchange exchange, JsonFields fields, long timeoutMillis) {
+  private static QueryContext startRequest(
+      Exchange exchange, JsonFields fields, long timeoutMillis) {
     String freshness = fields.has("freshness") ? fields.getString("freshness") : "bounded";
     boolean requiresCurrentData = freshness.equals("current");
     if (!requiresCurrentData && !freshness.equals("bounded")) {
@@ -209,8 +213,12 @@ public final class QueryEndpoints {
     if (!summary.unversionedSources().isEmpty()) {
       trailer.putPOJO("unversioned_sources", summary.unversionedSources());
     }
-    exchange.request().getFreshnessBySource()
-        .forEach((source, time) -> trailer.withObjectProperty("fresh_as_of").put(source, time.toString()));
+    exchange
+        .request()
+        .getFreshnessBySource()
+        .forEach(
+            (source, time) ->
+                trailer.withObjectProperty("fresh_as_of").put(source, time.toString()));
     if (columns != null) {
       describeColumns(trailer.putArray("columns"), columns);
     }

@@ -140,7 +140,8 @@ final class BackendWriter {
       addByte('H')
           .addString(
               "Connect to another mediator, or restart this one with the current federation file.");
-    } else if (failure.getCode() == ErrorCode.SOURCE_UNREACHABLE || failure.getCode() == ErrorCode.SOURCE_STALE) {
+    } else if (failure.getCode() == ErrorCode.SOURCE_UNREACHABLE
+        || failure.getCode() == ErrorCode.SOURCE_STALE) {
       addByte('H').addString("SET allow_partial = on accepts an answer without these sources.");
     }
     addByte('\0').end();

@@ -1,8 +1,5 @@
 package io.docfed.server.postgres;
 
-import java.util.Collection;
-import java.util.Collections;
-import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -26,7 +23,10 @@ import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Client;
 import io.docfed.server.request.Operation;
 import io.netty.channel.Channel;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;

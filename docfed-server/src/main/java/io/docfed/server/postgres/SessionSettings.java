@@ -39,7 +39,8 @@ final class SessionSettings {
       Maps.uniqueIndex(
           List.of(
               define(ALLOW_PARTIAL, "off", BOOLEAN, false),
-              define(USE_VIEWS, "on", BOOLEAN, false), define(FRESHNESS, "bounded", "bounded|current", false),
+              define(USE_VIEWS, "on", BOOLEAN, false),
+              define(FRESHNESS, "bounded", "bounded|current", false),
               define(MAX_COLLECTION_SIZE, "unlimited", "unlimited|\\d{1,9}", false),
               define(STATEMENT_TIMEOUT, "10min", SettingValues.DURATION.pattern(), false),
               define(SNAPSHOT, "latest", "latest|\\d{1,18}", false),

@@ -1,7 +1,7 @@
 package io.docfed.server.postgres;
 
-import io.docfed.mediator.read.Freshness;
 import com.google.common.base.Ascii;
+import io.docfed.mediator.read.Freshness;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.MemoryReservation;
@@ -38,6 +38,7 @@ final class Transaction {
 
   /** The live sources at that snapshot. One that was stale stays so for later statements. */
   private Freshness.@Nullable Mirrors mirrors;
+
   private @Nullable Instant startTime;
 
   /** Whether the last statement changed a setting for this transaction only. */
@@ -94,7 +95,8 @@ final class Transaction {
     failed = false;
     hasRunQuery = false;
     endsWithLocalAssignment = false;
-    snapshot = null; mirrors = null;
+    snapshot = null;
+    mirrors = null;
     startTime = null;
     return commits;
   }

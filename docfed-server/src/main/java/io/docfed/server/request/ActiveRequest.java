@@ -1,19 +1,19 @@
 package io.docfed.server.request;
 
-import io.docfed.mediator.read.Freshness;
-import java.time.Instant;
-import java.util.Map;
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.admission.Ticket;
+import io.docfed.mediator.read.Freshness;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.QueryId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.MDC;
 

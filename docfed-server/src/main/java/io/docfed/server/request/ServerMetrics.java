@@ -77,7 +77,11 @@ public final class ServerMetrics {
   /** Removes the gauges of all source nodes and views, which belong to an earlier definition. */
   public void removeNodeGauges() {
     registry.getMeters().stream()
-        .filter(meter -> meter instanceof Gauge && (meter.getId().getTag("node") != null || meter.getId().getTag("source") != null))
+        .filter(
+            meter ->
+                meter instanceof Gauge
+                    && (meter.getId().getTag("node") != null
+                        || meter.getId().getTag("source") != null))
         .forEach(registry::remove);
   }
 

@@ -1,13 +1,11 @@
 package io.docfed.server.runtime;
 
-import java.util.function.Function;
-import com.google.common.collect.Lists;
-import io.docfed.mediator.live.LiveSourceStatus;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.mediator.live.LiveSourceStatus;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
@@ -22,7 +20,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,16 +33,24 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
   /**
    * The cluster as this mediator sees it. {@code snapshot} is null while the log is unavailable.
    */
-  public record State(@Nullable Long snapshot, List<SourceNodeState> sourceNodes, List<LiveSourceStatus> liveSources) {
+  public record State(
+      @Nullable Long snapshot,
+      List<SourceNodeState> sourceNodes,
+      List<LiveSourceStatus> liveSources) {
     /** A reason can quote a document's id, which a user's policy may hide. */
     public State withoutReasons() {
-      return new State(snapshot, sourceNodes.stream().map(SourceNodeState::withoutReason).toList(), Lists.transform(liveSources, LiveSourceStatus::withoutReason));
+      return new State(
+          snapshot,
+          sourceNodes.stream().map(SourceNodeState::withoutReason).toList(),
+          Lists.transform(liveSources, LiveSourceStatus::withoutReason));
     }
 
     /** Request counts and lag depend on the documents that a row filter hides. */
     public State withoutCounters() {
       return new State(
-          snapshot, sourceNodes.stream().map(SourceNodeState::withoutCounters).toList(), Lists.transform(liveSources, LiveSourceStatus::withoutCounters));
+          snapshot,
+          sourceNodes.stream().map(SourceNodeState::withoutCounters).toList(),
+          Lists.transform(liveSources, LiveSourceStatus::withoutCounters));
     }
   }
 
@@ -88,7 +96,10 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
   }
 
   private void registerLiveGauge(
-      ServerMetrics metrics, String name, Source source, Function<LiveSourceStatus, @Nullable Number> value) {
+      ServerMetrics metrics,
+      String name,
+      Source source,
+      Function<LiveSourceStatus, @Nullable Number> value) {
     metrics.registerLiveSourceGauge(
         name,
         source.name(),
@@ -102,7 +113,8 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
 
   public void registerGauges(ServerMetrics metrics) {
     for (Source source : federation.listLiveSources()) {
-      registerLiveGauge(metrics, "streaming", source, status -> status.state().equals("streaming") ? 1 : 0);
+      registerLiveGauge(
+          metrics, "streaming", source, status -> status.state().equals("streaming") ? 1 : 0);
       registerLiveGauge(metrics, "lag.milliseconds", source, LiveSourceStatus::lagMs);
       registerLiveGauge(metrics, "retained.wal.bytes", source, LiveSourceStatus::retainedWalBytes);
       registerLiveGauge(metrics, "invalid.rows", source, LiveSourceStatus::invalidRowCount);

@@ -1,11 +1,12 @@
 package io.docfed.source.capture;
 
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
 import java.util.ServiceLoader;
-import io.docfed.model.catalog.Source;
-import static java.util.Objects.requireNonNull;
 
 /** Follows the databases of one store type. Found by {@link ServiceLoader}. */
 public interface CaptureProvider {
@@ -26,7 +27,8 @@ public interface CaptureProvider {
             () ->
                 new DocfedException(
                     ErrorCode.SOURCE_ERROR,
-                    "source %s: the store type %s does not support mode: live".formatted(source, type)))
+                    "source %s: the store type %s does not support mode: live"
+                        .formatted(source, type)))
         .createDatabase(schema, source);
   }
 }

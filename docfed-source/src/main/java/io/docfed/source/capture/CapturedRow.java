@@ -1,15 +1,15 @@
 package io.docfed.source.capture;
 
+import com.google.common.collect.Sets;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Field;
+import io.docfed.model.value.Row;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import io.docfed.model.value.Row;
 import java.util.Set;
-import com.google.common.collect.Sets;
 
 /**
  * An owner's row, mapped to the global schema. It need not satisfy the source's view.
@@ -19,7 +19,8 @@ import com.google.common.collect.Sets;
  * @param problemsByField by field index, why the owner's value does not fit. The text quotes no
  *     data. An invalid identity has the index -1
  */
-public record CapturedRow(Row values, Set<Integer> omittedFields, Map<Integer, String> problemsByField) {
+public record CapturedRow(
+    Row values, Set<Integer> omittedFields, Map<Integer, String> problemsByField) {
   public static final int IDENTITY_INDEX = -1;
 
   public static CapturedRow of(Row values) {
@@ -44,7 +45,9 @@ public record CapturedRow(Row values, Set<Integer> omittedFields, Map<Integer, S
       }
     }
     return new CapturedRow(
-        filled, Set.copyOf(Sets.intersection(omittedFields, previous.omittedFields)), Map.copyOf(problems));
+        filled,
+        Set.copyOf(Sets.intersection(omittedFields, previous.omittedFields)),
+        Map.copyOf(problems));
   }
 
   public void write(ByteWriter output) {

@@ -1,10 +1,10 @@
 package io.docfed.source.capture;
 
-import java.util.function.BiConsumer;
-import java.time.Duration;
-import io.docfed.model.id.IdList;
-import org.jspecify.annotations.Nullable;
 import io.docfed.model.change.RowKey;
+import io.docfed.model.id.IdList;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed transactions of an {@link OwnerDatabase}, each whole and in commit order, and reads

@@ -1,22 +1,23 @@
 package io.docfed.store.postgresql;
 
-import java.sql.Connection;
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.model.DocfedException;
-import java.sql.DriverManager;
-import java.time.Duration;
-import io.docfed.source.mapping.FragmentMapping;
-import java.util.List;
-import io.docfed.store.postgresql.table.MappedTable;
-import java.util.Properties;
-import java.sql.SQLException;
-import io.docfed.model.schema.Schema;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
-import io.docfed.store.postgresql.table.Sql;
-import java.sql.Statement;
 import io.docfed.model.catalog.StoreConfig;
+import io.docfed.model.schema.Schema;
+import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
-import static java.util.Objects.requireNonNull;
+import io.docfed.store.postgresql.table.MappedTable;
+import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Properties;
 
 /** The database of a live source, with the options and the mapping rules of a read-only one. */
 public final class MappedDatabase {
@@ -34,7 +35,8 @@ public final class MappedDatabase {
         throw StoreOptions.of(source).createError(key, "applies only to a managed source");
       }
     }
-    Source readOnly = new Source(source.name(), source.views(), source.capabilities(), true, 1, 1, store);
+    Source readOnly =
+        new Source(source.name(), source.views(), source.capabilities(), true, 1, 1, store);
     settings = PostgresSettings.read(schema, new Shard(0, readOnly, 0));
   }
 
@@ -53,7 +55,10 @@ public final class MappedDatabase {
     properties.setProperty("socketTimeout", String.valueOf(socketTimeout.toSeconds()));
     return connect(
         properties,
-        Sql.of("{}; SET lock_timeout = '1s'; SET synchronous_commit = local", Database.formatSessionSettings(settings)).text());
+        Sql.of(
+                "{}; SET lock_timeout = '1s'; SET synchronous_commit = local",
+                Database.formatSessionSettings(settings))
+            .text());
   }
 
   /** Opens a connection for logical replication. */
@@ -70,7 +75,8 @@ public final class MappedDatabase {
     try (Statement statement = connection.createStatement()) {
       int version = connection.getMetaData().getDatabaseMajorVersion();
       if (version < 14) {
-        throw createError("mode: live needs PostgreSQL 14 or later, but the server has version " + version);
+        throw createError(
+            "mode: live needs PostgreSQL 14 or later, but the server has version " + version);
       }
       statement.execute(initializationSql + "; " + OUTPUT_SETTINGS);
       return connection;

@@ -1,20 +1,21 @@
 package io.docfed.systemtests.live;
 
-import io.docfed.systemtests.fixture.ApiClient;
-import io.docfed.systemtests.fixture.Json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.CompletableFuture;
+import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.Polling;
 import java.io.IOException;
 import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import io.docfed.systemtests.fixture.Polling;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** An owner's ordinary changes, on one cluster. Each test uses ids of its own. */
 class LiveCaptureTest {
@@ -41,34 +42,56 @@ class LiveCaptureTest {
 
   @Test
   void followsTriggersDefaultsCascadesAndSurrogateKeys() throws Exception {
-    cluster.execute("north", "INSERT INTO %s (ref, placed_at) VALUES (101, '2026-10-25 02:30'), (102, DEFAULT)".formatted(ORDERS));
-    assertThat(cluster.queryCurrent("SELECT o.tags, placed_at FROM orders o WHERE order_id = 101").requireSuccess().at("/rows/0"))
-        .hasToString("{\"tags\":[{\"tag\":\"new\",\"weight\":1}],\"placed_at\":\"2026-10-25T01:30:00Z\"}");
+    cluster.execute(
+        "north",
+        "INSERT INTO %s (ref, placed_at) VALUES (101, '2026-10-25 02:30'), (102, DEFAULT)"
+            .formatted(ORDERS));
+    assertThat(
+            cluster
+                .queryCurrent("SELECT o.tags, placed_at FROM orders o WHERE order_id = 101")
+                .requireSuccess()
+                .at("/rows/0"))
+        .hasToString(
+            "{\"tags\":[{\"tag\":\"new\",\"weight\":1}],\"placed_at\":\"2026-10-25T01:30:00Z\"}");
     cluster.execute("north", "UPDATE legacy.tags SET tag = 'renamed' WHERE ref = 101");
-    cluster.execute("north", "UPDATE %s SET ref = 103, state = 'X' WHERE ref = 101".formatted(ORDERS));
+    cluster.execute(
+        "north", "UPDATE %s SET ref = 103, state = 'X' WHERE ref = 101".formatted(ORDERS));
     cluster.execute("north", "DELETE FROM %s WHERE ref = 102".formatted(ORDERS));
   }
 
   @Test
   void keepsToastValuesThatAnUpdateOmits() throws Exception {
-    cluster.execute("south", "INSERT INTO orders (order_id, remark) VALUES (1101, %1$s), (1102, %1$s || 'b')".formatted(OrderDatabases.TOAST_TEXT));
-    cluster.execute("stock", "INSERT INTO lines (order_id, number, label) VALUES (1101, 1, %s)".formatted(OrderDatabases.TOAST_TEXT));
+    cluster.execute(
+        "south",
+        "INSERT INTO orders (order_id, remark) VALUES (1101, %1$s), (1102, %1$s || 'b')"
+            .formatted(OrderDatabases.TOAST_TEXT));
+    cluster.execute(
+        "stock",
+        "INSERT INTO lines (order_id, number, label) VALUES (1101, 1, %s)"
+            .formatted(OrderDatabases.TOAST_TEXT));
     cluster.assertMirrorsEqualDatabases();
     cluster.execute("south", "UPDATE orders SET total = 3 WHERE order_id = 1101");
     cluster.execute("stock", "UPDATE lines SET number = 2 WHERE order_id = 1101");
     cluster.assertMirrorsEqualDatabases();
-    cluster.execute("south", "DELETE FROM orders WHERE order_id = 1101; UPDATE orders SET order_id = 1101 WHERE order_id = 1102");
+    cluster.execute(
+        "south",
+        "DELETE FROM orders WHERE order_id = 1101; UPDATE orders SET order_id = 1101 WHERE order_id = 1102");
     cluster.execute("stock", "UPDATE lines SET order_id = 7, number = 9 WHERE order_id = 1101");
   }
 
   @Test
   void rowsLeaveAndEnterTheViewWithTheirItems() throws Exception {
     cluster.execute("south", "INSERT INTO tags VALUES (1201, 'early')");
-    cluster.execute("south", "INSERT INTO orders (order_id, remark) VALUES (1202, %s); INSERT INTO tags VALUES (1202, 'a')".formatted(OrderDatabases.TOAST_TEXT));
+    cluster.execute(
+        "south",
+        "INSERT INTO orders (order_id, remark) VALUES (1202, %s); INSERT INTO tags VALUES (1202, 'a')"
+            .formatted(OrderDatabases.TOAST_TEXT));
     cluster.assertMirrorsEqualDatabases();
     cluster.execute("south", "UPDATE orders SET region = 'elsewhere' WHERE order_id = 1202");
     cluster.assertMirrorsEqualDatabases();
-    cluster.execute("south", "UPDATE orders SET region = 'S' WHERE order_id = 1202; INSERT INTO orders (order_id) VALUES (1201)");
+    cluster.execute(
+        "south",
+        "UPDATE orders SET region = 'S' WHERE order_id = 1202; INSERT INTO orders (order_id) VALUES (1201)");
   }
 
   @Test
@@ -76,14 +99,19 @@ class LiveCaptureTest {
     String slotQuery = "SELECT slot_name FROM pg_replication_slots WHERE database = 'north'";
     List<String> slots = cluster.databases().queryStrings("north", slotQuery);
     long version = readVersion(5, true);
-    cluster.execute("north", "ALTER TABLE %1$s ADD extra int DEFAULT 4; UPDATE %1$s SET clerk = 'x'; CREATE INDEX ON %1$s (clerk)".formatted(ORDERS));
+    cluster.execute(
+        "north",
+        "ALTER TABLE %1$s ADD extra int DEFAULT 4; UPDATE %1$s SET clerk = 'x'; CREATE INDEX ON %1$s (clerk)"
+            .formatted(ORDERS));
     cluster.execute("north", "VACUUM FULL");
     assertThat(readVersion(5, true)).isEqualTo(version);
     assertThat(cluster.databases().queryStrings("north", slotQuery)).isEqualTo(slots).hasSize(1);
   }
 
   private static long readVersion(long id, boolean usesViews) {
-    ObjectNode query = LiveCluster.createCurrentQuery("SELECT * FROM orders WHERE order_id = " + id).put("use_views", usesViews);
+    ObjectNode query =
+        LiveCluster.createCurrentQuery("SELECT * FROM orders WHERE order_id = " + id)
+            .put("use_views", usesViews);
     return cluster.getClient().sendQuery(query).requireSuccess().at("/rows/0/_version").asLong();
   }
 
@@ -96,65 +124,112 @@ class LiveCaptureTest {
 
     assertThat(readVersion(11, true)).isGreaterThan(version).isEqualTo(readVersion(11, false));
     assertThat(cluster.queryCurrent(sum).getColumn("total")).containsExactly("35");
-    JsonNode earlier = cluster.getClient().sendQuery(ApiClient.createQuery(sum).put("snapshot", before.path("snapshot").asLong())).requireSuccess();
+    JsonNode earlier =
+        cluster
+            .getClient()
+            .sendQuery(ApiClient.createQuery(sum).put("snapshot", before.path("snapshot").asLong()))
+            .requireSuccess();
     assertThat(earlier.path("rows")).isEqualTo(before.path("rows"));
     assertThat(earlier.path("fresh_as_of").has("stock")).isTrue();
-    assertThat(cluster.getClient().sendGet("/v1/documents/orders/11/history").requireSuccess().toString())
+    assertThat(
+            cluster
+                .getClient()
+                .sendGet("/v1/documents/orders/11/history")
+                .requireSuccess()
+                .toString())
         .contains("\"owner\"", "quantity", "15");
   }
 
   @Test
   void answerStatesTheFreshnessOfItsRelevantSources() {
     Instant start = Instant.now().minusMillis(1);
-    JsonNode times = cluster.queryCurrent("SELECT count(*) FROM orders WHERE region = 'N'").requireSuccess().path("fresh_as_of");
+    JsonNode times =
+        cluster
+            .queryCurrent("SELECT count(*) FROM orders WHERE region = 'N'")
+            .requireSuccess()
+            .path("fresh_as_of");
     assertThat(times.fieldNames()).toIterable().containsExactly("north");
     assertThat(Instant.parse(times.path("north").asText())).isAfter(start);
-    assertThat(cluster.getClient().sendQuery("SELECT * FROM orders LIMIT 1").requireSuccess().path("fresh_as_of")).hasSize(3);
-    assertThat(cluster.getClient().getDocument("orders", 1).headers().firstValue("docfed-fresh-as-of")).isPresent();
+    assertThat(
+            cluster
+                .getClient()
+                .sendQuery("SELECT * FROM orders LIMIT 1")
+                .requireSuccess()
+                .path("fresh_as_of"))
+        .hasSize(3);
+    assertThat(
+            cluster.getClient().getDocument("orders", 1).headers().firstValue("docfed-fresh-as-of"))
+        .isPresent();
   }
 
   @Test
   void pagesReadOneSnapshotAndPoliciesApply() throws Exception {
     ApiClient analyst = cluster.getClient().createAnalyst("southerner", "region = 'S'");
     ApiResponse first =
-        analyst.sendQuery(LiveCluster.createCurrentQuery("SELECT total FROM orders WHERE order_id <= 1002 ORDER BY order_id").put("page_size", 1));
+        analyst.sendQuery(
+            LiveCluster.createCurrentQuery(
+                    "SELECT total FROM orders WHERE order_id <= 1002 ORDER BY order_id")
+                .put("page_size", 1));
     cluster.execute("south", "UPDATE orders SET total = 9 WHERE order_id = 1002");
     cluster.assertMirrorsEqualDatabases();
     ApiResponse second = analyst.fetchNextPage(first);
     assertThat(second.getColumn("total")).isEqualTo(first.getColumn("total")).hasSize(1);
-    assertThat(second.body().path("fresh_as_of").fieldNames()).toIterable().containsExactly("south");
+    assertThat(second.body().path("fresh_as_of").fieldNames())
+        .toIterable()
+        .containsExactly("south");
   }
 
   @Test
   void amendsOnlyTheManagedPartsOfALiveDocument() throws Exception {
     ApiClient client = cluster.getClient();
-    ObjectNode note = Json.parseObject("{\"upsert\": {\"notes\": [{\"number\": 1, \"text\": \"call\"}]}}");
-    long version = client.sendAmendment("orders", 12, note.deepCopy().put("expected_version", readVersion(12, false))).requireSuccess().path("version").asLong();
+    ObjectNode note =
+        Json.parseObject("{\"upsert\": {\"notes\": [{\"number\": 1, \"text\": \"call\"}]}}");
+    long version =
+        client
+            .sendAmendment(
+                "orders", 12, note.deepCopy().put("expected_version", readVersion(12, false)))
+            .requireSuccess()
+            .path("version")
+            .asLong();
     assertThat(readVersion(12, true)).isEqualTo(version).isEqualTo(readVersion(12, false));
-    assertThat(client.getDocument("orders", 12).requireSuccess().at("/notes/0/text").asText()).isEqualTo("call");
+    assertThat(client.getDocument("orders", 12).requireSuccess().at("/notes/0/text").asText())
+        .isEqualTo("call");
 
     cluster.execute("stock", "UPDATE lines SET quantity = 1 WHERE order_id = 12");
     cluster.assertMirrorsEqualDatabases();
-    client.sendAmendment("orders", 12, note.deepCopy().put("expected_version", version)).requireError(409, "VERSION_CONFLICT");
+    client
+        .sendAmendment("orders", 12, note.deepCopy().put("expected_version", version))
+        .requireError(409, "VERSION_CONFLICT");
     for (String changes :
         List.of(
             "{\"set\": {\"status\": \"CLOSED\"}}",
             "{\"delete\": {\"lines\": [1]}}",
             "{\"upsert\": {\"tags\": [{\"tag\": \"x\", \"weight\": 1}]}}",
             "{\"drop\": true}")) {
-      assertThat(client.sendAmendment("orders", 12, Json.parse(changes)).requireError(400, "INVALID_REQUEST")).contains("is live");
+      assertThat(
+              client
+                  .sendAmendment("orders", 12, Json.parse(changes))
+                  .requireError(400, "INVALID_REQUEST"))
+          .contains("is live");
     }
     JsonNode create =
-        Json.parse("{\"create\": {\"order_id\": 999, \"region\": \"N\", \"status\": \"OPEN\", \"total\": 1, \"placed_at\": \"2026-01-01T00:00:00Z\"}}");
-    assertThat(client.sendAmendment("orders", 999, create).requireError(400, "INVALID_REQUEST")).contains("source north is live");
+        Json.parse(
+            "{\"create\": {\"order_id\": 999, \"region\": \"N\", \"status\": \"OPEN\", \"total\": 1, \"placed_at\": \"2026-01-01T00:00:00Z\"}}");
+    assertThat(client.sendAmendment("orders", 999, create).requireError(400, "INVALID_REQUEST"))
+        .contains("source north is live");
   }
 
   @Test
   void invalidRowFailsOnlyTheQueriesThatCouldDependOnIt() throws Exception {
-    cluster.execute("north", "UPDATE %s SET state = '?', cents = 777 WHERE ref = 13".formatted(ORDERS));
-    cluster.execute("stock", "UPDATE lines SET quantity = 5000000000 WHERE order_id = 1013 AND number = 1");
+    cluster.execute(
+        "north", "UPDATE %s SET state = '?', cents = 777 WHERE ref = 13".formatted(ORDERS));
+    cluster.execute(
+        "stock", "UPDATE lines SET quantity = 5000000000 WHERE order_id = 1013 AND number = 1");
 
-    assertThat(cluster.queryCurrent("SELECT count(*) FROM orders").requireError(502, "SOURCE_ERROR")).contains("field status").doesNotContain("?");
+    assertThat(
+            cluster.queryCurrent("SELECT count(*) FROM orders").requireError(502, "SOURCE_ERROR"))
+        .contains("field status")
+        .doesNotContain("?");
     for (String sql :
         List.of(
             "SELECT * FROM orders WHERE order_id = 13",
@@ -173,7 +248,9 @@ class LiveCaptureTest {
             "SELECT status FROM orders WHERE order_id = 1013")) {
       assertThat(cluster.queryCurrent(sql).requireSuccess().path("rows")).isNotEmpty();
     }
-    Polling.waitUntil("the status counts the row", () -> cluster.fetchStatus("north").path("invalid_row_count").asInt() == 1);
+    Polling.waitUntil(
+        "the status counts the row",
+        () -> cluster.fetchStatus("north").path("invalid_row_count").asInt() == 1);
 
     cluster.execute("north", "UPDATE %s SET state = 'O' WHERE ref = 13".formatted(ORDERS));
     cluster.execute("stock", "DELETE FROM lines WHERE order_id = 1013 AND number = 1");
@@ -181,22 +258,36 @@ class LiveCaptureTest {
 
   @Test
   void idInTwoPartitionsIsUnknownUntilOneOwnerDeletesIt() throws Exception {
-    cluster.execute("south", "INSERT INTO orders (order_id) VALUES (15); INSERT INTO tags VALUES (15, 'moved')");
-    assertThat(cluster.queryCurrent("SELECT * FROM orders WHERE order_id = 15").requireError(502, "SOURCE_ERROR")).contains("another partition");
-    cluster.queryCurrent("SELECT o.lines FROM orders o WHERE order_id = 15 AND region = 'N'").requireError(502, "SOURCE_ERROR");
+    cluster.execute(
+        "south",
+        "INSERT INTO orders (order_id) VALUES (15); INSERT INTO tags VALUES (15, 'moved')");
+    assertThat(
+            cluster
+                .queryCurrent("SELECT * FROM orders WHERE order_id = 15")
+                .requireError(502, "SOURCE_ERROR"))
+        .contains("another partition");
+    cluster
+        .queryCurrent("SELECT o.lines FROM orders o WHERE order_id = 15 AND region = 'N'")
+        .requireError(502, "SOURCE_ERROR");
 
     cluster.execute("north", "DELETE FROM %s WHERE ref = 15".formatted(ORDERS));
-    Polling.waitUntil("south holds the id", () -> cluster.getClient().getDocument("orders", 15).status() == 200);
+    Polling.waitUntil(
+        "south holds the id", () -> cluster.getClient().getDocument("orders", 15).status() == 200);
   }
 
   @Test
   void concurrentTransactionsAppearWholeAndOnce() throws Exception {
-    cluster.execute("stock", "INSERT INTO lines (order_id, number, product) SELECT i, n, 'bolt' FROM unnest('{16, 300, 1016}'::int[]) i, generate_series(10, 19) n");
+    cluster.execute(
+        "stock",
+        "INSERT INTO lines (order_id, number, product) SELECT i, n, 'bolt' FROM unnest('{16, 300, 1016}'::int[]) i, generate_series(10, 19) n");
     cluster.execute("north", "INSERT INTO %s (ref) VALUES (300)".formatted(ORDERS));
     cluster.assertMirrorsEqualDatabases();
-    CompletableFuture<Void> owner = CompletableFuture.runAsync(() -> cluster.databases().transferQuantities(1500));
+    CompletableFuture<Void> owner =
+        CompletableFuture.runAsync(() -> cluster.databases().transferQuantities(1500));
     for (int i = 0; !owner.isDone() || i < 20; i++) {
-      ObjectNode query = ApiClient.createQuery("SELECT sum(quantity) AS total FROM lines WHERE product = 'bolt'").put("use_views", i % 2 == 0);
+      ObjectNode query =
+          ApiClient.createQuery("SELECT sum(quantity) AS total FROM lines WHERE product = 'bolt'")
+              .put("use_views", i % 2 == 0);
       assertThat(cluster.getClient().sendQuery(query).getColumn("total")).containsExactly("300");
     }
     owner.join();

@@ -1,20 +1,21 @@
 package io.docfed.systemtests.live;
 
-import io.docfed.systemtests.fixture.ClusterFile;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import io.docfed.systemtests.fixture.ApiClient;
-import io.docfed.systemtests.fixture.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.docfed.systemtests.fixture.ApiResponse;
-import java.util.concurrent.atomic.AtomicReference;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.ApiResponse;
+import io.docfed.systemtests.fixture.ClusterFile;
+import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** A federation in this process over {@link OrderDatabases}. */
 record LiveCluster(OrderDatabases databases, LocalFederation federation) implements AutoCloseable {
@@ -24,7 +25,8 @@ record LiveCluster(OrderDatabases databases, LocalFederation federation) impleme
   /** Takes the ownership of the databases, and returns once the sources have been loaded. */
   static LiveCluster start(OrderDatabases databases, ObjectNode definition) throws Exception {
     try {
-      LiveCluster cluster = new LiveCluster(databases, LocalFederation.start(definition, List.of(), 1));
+      LiveCluster cluster =
+          new LiveCluster(databases, LocalFederation.start(definition, List.of(), 1));
       OrderDatabases.NAMES.forEach(name -> cluster.waitUntilState(name, "streaming"));
       return cluster;
     } catch (Exception | AssertionError e) {
@@ -46,7 +48,9 @@ record LiveCluster(OrderDatabases databases, LocalFederation federation) impleme
   Connection openConnection() throws SQLException {
     ClusterFile file = federation.getClusterFile();
     return DriverManager.getConnection(
-        "jdbc:postgresql://" + file.getNodes("mediator").getFirst().formatAddress(2) + "/docfed", "admin", file.token());
+        "jdbc:postgresql://" + file.getNodes("mediator").getFirst().formatAddress(2) + "/docfed",
+        "admin",
+        file.token());
   }
 
   void execute(String database, String sql) throws SQLException, IOException {
@@ -62,7 +66,11 @@ record LiveCluster(OrderDatabases databases, LocalFederation federation) impleme
   }
 
   JsonNode fetchStatus(String source) {
-    return getClient().sendGet("/v1/cluster").requireSuccess().path("live_sources").valueStream()
+    return getClient()
+        .sendGet("/v1/cluster")
+        .requireSuccess()
+        .path("live_sources")
+        .valueStream()
         .filter(status -> status.path("source").asText().equals(source))
         .findFirst()
         .orElseGet(Json::createObject);
@@ -77,7 +85,9 @@ record LiveCluster(OrderDatabases databases, LocalFederation federation) impleme
         });
   }
 
-  /** Asserts that the first answer for current data equals the databases, with and without views. */
+  /**
+   * Asserts that the first answer for current data equals the databases, with and without views.
+   */
   void assertMirrorsEqualDatabases() throws SQLException, IOException {
     List<JsonNode> expected = databases.readOrders();
     for (boolean usesViews : List.of(true, false)) {
@@ -85,13 +95,16 @@ record LiveCluster(OrderDatabases databases, LocalFederation federation) impleme
       Polling.waitUntilNoFailure(
           "the sources answer",
           () -> {
-            response.set(getClient().sendQuery(createCurrentQuery(ALL_ORDERS).put("use_views", usesViews)));
+            response.set(
+                getClient().sendQuery(createCurrentQuery(ALL_ORDERS).put("use_views", usesViews)));
             return response.get().status() == 503 ? response.get().body().toString() : null;
           });
       JsonNode rows = response.get().requireSuccess().path("rows");
       for (int i = 0; i < Math.max(rows.size(), expected.size()); i++) {
         JsonNode order = i < expected.size() ? expected.get(i) : Json.createObject();
-        assertThat(Json.areEqual(rows.path(i), order)).as("expected %s%nbut got %s%nwith use_views %s", order, rows.path(i), usesViews).isTrue();
+        assertThat(Json.areEqual(rows.path(i), order))
+            .as("expected %s%nbut got %s%nwith use_views %s", order, rows.path(i), usesViews)
+            .isTrue();
       }
     }
   }

@@ -1,20 +1,21 @@
 package io.docfed.systemtests.live;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.docfed.store.postgresql.LocalPostgres;
+import io.docfed.store.postgresql.table.Sql;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Commands;
-import java.util.concurrent.CompletableFuture;
-import java.sql.Connection;
 import io.docfed.systemtests.fixture.Json;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import io.docfed.store.postgresql.LocalPostgres;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.systemtests.fixture.Polling;
-import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Failures of the nodes and the databases, and changes that the stream does not describe. */
 class LiveRecoveryTest {
@@ -22,7 +23,11 @@ class LiveRecoveryTest {
       "INSERT INTO lines (order_id, number, product) SELECT i, n, 'bolt' FROM unnest('{1, 1001}'::int[]) i, generate_series(10, 19) n";
 
   private static List<String> listSlots(LiveCluster cluster, String database) throws Exception {
-    return cluster.databases().queryStrings(database, "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()");
+    return cluster
+        .databases()
+        .queryStrings(
+            database,
+            "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()");
   }
 
   @Test
@@ -30,7 +35,8 @@ class LiveRecoveryTest {
     try (LiveCluster cluster = LiveCluster.start()) {
       List<String> slots = listSlots(cluster, "stock");
       cluster.execute("stock", ADD_BOLTS);
-      CompletableFuture<Void> owner = CompletableFuture.runAsync(() -> cluster.databases().transferQuantities(3000));
+      CompletableFuture<Void> owner =
+          CompletableFuture.runAsync(() -> cluster.databases().transferQuantities(3000));
       cluster.federation().stopSource("stock");
       cluster.execute("stock", "DELETE FROM lines WHERE order_id = 2");
       cluster.federation().startStoppedSources();
@@ -69,23 +75,31 @@ class LiveRecoveryTest {
       String count = "SELECT count(*) AS n FROM orders";
       ApiClient client = cluster.getClient();
       cluster.federation().waitUntilAViewAnswers(count);
-      ApiResponse firstPage = client.sendQuery(ApiClient.createQuery("SELECT order_id FROM orders").put("page_size", 30));
+      ApiResponse firstPage =
+          client.sendQuery(
+              ApiClient.createQuery("SELECT order_id FROM orders").put("page_size", 30));
       cluster.execute("postgres", "ALTER DATABASE south ALLOW_CONNECTIONS false");
-      cluster.execute("postgres", "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'south'");
+      cluster.execute(
+          "postgres",
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'south'");
       cluster.queryCurrent(count).requireError(503, "SOURCE_STALE");
       cluster.waitUntilState("south", "disconnected");
 
       ApiResponse refusal = client.sendQuery(count);
-      assertThat(refusal.requireError(503, "SOURCE_STALE")).contains("source south", "max_staleness");
+      assertThat(refusal.requireError(503, "SOURCE_STALE"))
+          .contains("source south", "max_staleness");
       assertThat(refusal.getStrings("/error/unreachable_sources")).containsExactly("south");
       client.getDocument("orders", 5000).requireError(503, "SOURCE_STALE");
-      JsonNode note = Json.parse("{\"upsert\": {\"notes\": [{\"number\": 1, \"text\": \"call\"}]}}");
+      JsonNode note =
+          Json.parse("{\"upsert\": {\"notes\": [{\"number\": 1, \"text\": \"call\"}]}}");
       client.sendAmendment("orders", 1001, note).requireError(503, "SOURCE_STALE");
       client.sendAmendment("orders", 1, note).requireSuccess();
-      ApiResponse partial = client.sendQuery(ApiClient.createQuery(count).put("allow_partial", true));
+      ApiResponse partial =
+          client.sendQuery(ApiClient.createQuery(count).put("allow_partial", true));
       assertThat(partial.getColumn("n")).containsExactly("20");
       assertThat(partial.getStrings("/unreachable_sources")).containsExactly("south");
-      assertThat(cluster.queryCurrent(count + " WHERE region = 'N'").getColumn("n")).containsExactly("20");
+      assertThat(cluster.queryCurrent(count + " WHERE region = 'N'").getColumn("n"))
+          .containsExactly("20");
       assertThat(client.fetchNextPage(firstPage).getColumn("order_id")).hasSize(10);
 
       transaction.setAutoCommit(false);
@@ -93,7 +107,8 @@ class LiveRecoveryTest {
       assertThat(Sql.of(count + " WHERE region = 'N'").queryLong(transaction)).isEqualTo(20);
       cluster.execute("postgres", "ALTER DATABASE south ALLOW_CONNECTIONS true");
       cluster.assertMirrorsEqualDatabases();
-      assertThatThrownBy(() -> Sql.of(count).queryLong(transaction)).hasMessageContaining("source south may lag");
+      assertThatThrownBy(() -> Sql.of(count).queryLong(transaction))
+          .hasMessageContaining("source south may lag");
     }
   }
 
@@ -111,19 +126,32 @@ class LiveRecoveryTest {
         cluster.execute("stock", statement);
         cluster.assertMirrorsEqualDatabases();
       }
-      assertThat(cluster.getClient().sendGet("/v1/documents/orders/4/history").requireSuccess().toString()).contains("resynchronized");
+      assertThat(
+              cluster
+                  .getClient()
+                  .sendGet("/v1/documents/orders/4/history")
+                  .requireSuccess()
+                  .toString())
+          .contains("resynchronized");
 
-      cluster.execute("south", "INSERT INTO tags VALUES (1001, 'a'); TRUNCATE orders; INSERT INTO orders (order_id) VALUES (1001)");
+      cluster.execute(
+          "south",
+          "INSERT INTO tags VALUES (1001, 'a'); TRUNCATE orders; INSERT INTO orders (order_id) VALUES (1001)");
       cluster.execute("north", "TRUNCATE legacy.tags");
       cluster.assertMirrorsEqualDatabases();
 
       cluster.federation().stopSource("south");
-      cluster.execute("south", "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE database = 'south'");
-      cluster.execute("south", "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = 'south'");
+      cluster.execute(
+          "south",
+          "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE database = 'south'");
+      cluster.execute(
+          "south",
+          "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = 'south'");
       cluster.execute("south", "INSERT INTO orders (order_id) VALUES (1002)");
       cluster.federation().startStoppedSources();
       cluster.assertMirrorsEqualDatabases();
-      Polling.waitUntil("the earlier slots are dropped", () -> listSlots(cluster, "stock").size() == 1);
+      Polling.waitUntil(
+          "the earlier slots are dropped", () -> listSlots(cluster, "stock").size() == 1);
     }
   }
 
@@ -155,14 +183,19 @@ class LiveRecoveryTest {
   void firstLoadWithholdsSharedIdsAndIncludesConcurrentChanges() throws Exception {
     OrderDatabases databases = OrderDatabases.start();
     databases.execute("south", "INSERT INTO orders (order_id) VALUES (7)");
-    databases.execute("stock", ADD_BOLTS + "; INSERT INTO lines SELECT 5, generate_series(100, 45000)");
-    CompletableFuture<Void> owner = CompletableFuture.runAsync(() -> databases.transferQuantities(1000));
+    databases.execute(
+        "stock", ADD_BOLTS + "; INSERT INTO lines SELECT 5, generate_series(100, 45000)");
+    CompletableFuture<Void> owner =
+        CompletableFuture.runAsync(() -> databases.transferQuantities(1000));
     try (LiveCluster cluster = LiveCluster.start(databases, databases.createFederation())) {
       cluster.queryCurrent("SELECT count(*) FROM orders").requireError(502, "SOURCE_ERROR");
       cluster.execute("north", "DELETE FROM legacy.\"Orders\" WHERE ref = 7");
-      Polling.waitUntil("south holds the id", () -> cluster.getClient().getDocument("orders", 7).status() == 200);
+      Polling.waitUntil(
+          "south holds the id", () -> cluster.getClient().getDocument("orders", 7).status() == 200);
       owner.join();
-      cluster.execute("stock", "UPDATE lines SET quantity = 3 WHERE order_id = 5 AND number IN (1, 700, 44000)");
+      cluster.execute(
+          "stock",
+          "UPDATE lines SET quantity = 3 WHERE order_id = 5 AND number IN (1, 700, 44000)");
       cluster.assertMirrorsEqualDatabases();
     }
   }
@@ -172,7 +205,8 @@ class LiveRecoveryTest {
     try (LiveCluster cluster = LiveCluster.start()) {
       String count = "SELECT count(*) AS n FROM lines WHERE product = 'screw'";
       cluster.execute(
-          "stock", "INSERT INTO lines SELECT i + shift, n, 'screw' FROM generate_series(1, 20) i, generate_series(10, 2009) n, unnest('{0,1000}'::int[]) shift");
+          "stock",
+          "INSERT INTO lines SELECT i + shift, n, 'screw' FROM generate_series(1, 20) i, generate_series(10, 2009) n, unnest('{0,1000}'::int[]) shift");
       Polling.waitUntil(
           "the transaction is visible",
           () -> {
@@ -184,9 +218,11 @@ class LiveRecoveryTest {
             return response.status() == 200 && response.getColumn("n").contains("80000");
           });
       cluster.assertMirrorsEqualDatabases();
-      JsonNode history = cluster.getClient().sendGet("/v1/documents/orders/1020/history").requireSuccess();
+      JsonNode history =
+          cluster.getClient().sendGet("/v1/documents/orders/1020/history").requireSuccess();
       assertThat(history.toString()).contains("screw");
-      assertThat(cluster.getClient().getDocument("orders", 1020).requireSuccess().path("_version")).isEqualTo(history.findValue("version"));
+      assertThat(cluster.getClient().getDocument("orders", 1020).requireSuccess().path("_version"))
+          .isEqualTo(history.findValue("version"));
     }
   }
 }

@@ -1,27 +1,27 @@
 package io.docfed.systemtests.live;
 
-import org.junit.jupiter.api.Assumptions;
-import io.docfed.systemtests.fixture.Json;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import java.util.ArrayList;
-import java.sql.Connection;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import io.docfed.store.postgresql.LocalPostgres;
-import java.util.Map;
 import com.google.common.io.MoreFiles;
-import java.nio.file.Path;
-import io.docfed.systemtests.fixture.PortRange;
 import com.google.common.io.RecursiveDeleteOption;
-import java.sql.SQLException;
-import java.util.SortedMap;
+import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.store.postgresql.table.Sql;
+import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Assumptions;
 
 /**
  * One server with the databases of three owners. {@code north} has legacy tables: a trigger, a
@@ -32,7 +32,8 @@ final class OrderDatabases implements AutoCloseable {
   static final List<String> NAMES = List.of("north", "south", "stock");
 
   /** An expression whose value is too long and too random to stay in its row. */
-  static final String TOAST_TEXT = "(SELECT string_agg(md5(i || '/' || random()), '') FROM generate_series(1, 200) i)";
+  static final String TOAST_TEXT =
+      "(SELECT string_agg(md5(i || '/' || random()), '') FROM generate_series(1, 200) i)";
 
   private static final String FEDERATION =
       """
@@ -130,7 +131,8 @@ final class OrderDatabases implements AutoCloseable {
 
   /** Skips the calling test if PostgreSQL is not installed. */
   static OrderDatabases start() throws Exception {
-    Assumptions.assumeTrue(LocalPostgres.findPrograms().isPresent(), "PostgreSQL's initdb is not installed");
+    Assumptions.assumeTrue(
+        LocalPostgres.findPrograms().isPresent(), "PostgreSQL's initdb is not installed");
     OrderDatabases databases = new OrderDatabases();
     databases.server.start();
     databases.setServerOption("max_slot_wal_keep_size", "2GB");
@@ -201,14 +203,23 @@ final class OrderDatabases implements AutoCloseable {
                     SELECT ref AS order_id, ref AS order_id_copy, region::text, CASE state WHEN 'O' THEN 'OPEN' ELSE 'CLOSED' END AS status,
                       cents * 0.01 AS total, placed_at AT TIME ZONE 'Europe/Paris' AS placed_at, remark FROM legacy."Orders" WHERE region = 'N'""")));
     headers.addAll(
-        queryStrings("south", HEADER_QUERY.formatted("tags t WHERE t.order_id", "SELECT *, order_id AS order_id_copy FROM orders WHERE region = 'S'")));
+        queryStrings(
+            "south",
+            HEADER_QUERY.formatted(
+                "tags t WHERE t.order_id",
+                "SELECT *, order_id AS order_id_copy FROM orders WHERE region = 'S'")));
     SortedMap<Long, JsonNode> orders = new TreeMap<>();
     for (String header : headers) {
       ObjectNode order = Json.parseObject(header);
-      order.put("placed_at", Instant.parse(order.path("placed_at").asText() + "Z").toString()).putArray("lines");
+      order
+          .put("placed_at", Instant.parse(order.path("placed_at").asText() + "Z").toString())
+          .putArray("lines");
       orders.put(order.path("order_id").asLong(), order);
     }
-    for (String text : queryStrings("stock", "SELECT to_json(l) FROM (SELECT order_id, number, product, quantity, label FROM lines ORDER BY 1, 2) l")) {
+    for (String text :
+        queryStrings(
+            "stock",
+            "SELECT to_json(l) FROM (SELECT order_id, number, product, quantity, label FROM lines ORDER BY 1, 2) l")) {
       ObjectNode line = Json.parseObject(text);
       if (orders.get(line.remove("order_id").asLong()) instanceof ObjectNode order) {
         order.withArrayProperty("lines").add(line);

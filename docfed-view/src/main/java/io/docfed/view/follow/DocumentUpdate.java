@@ -1,12 +1,11 @@
 package io.docfed.view.follow;
 
-import io.docfed.model.catalog.Federation;
-import io.docfed.planner.rewrite.ViewSelector;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Source;
@@ -17,6 +16,7 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.value.Row;
+import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -50,7 +50,11 @@ final class DocumentUpdate {
   private boolean addsFilterMatch;
   private boolean removesFilterMatch;
 
-  DocumentUpdate(Federation federation, MaterializedView view, Commit.Amendment commit, boolean mayOmitHeader) {
+  DocumentUpdate(
+      Federation federation,
+      MaterializedView view,
+      Commit.Amendment commit,
+      boolean mayOmitHeader) {
     this.federation = federation;
     this.mayOmitHeader = mayOmitHeader;
     this.view = view;
@@ -172,7 +176,10 @@ final class DocumentUpdate {
             Schema.HEADER_INDEX,
             storedHeader,
             view.createStoredHeader(
-    header != null ? header : requireNonNull(storedHeader).with(Schema.VERSION_FIELD, commit.getNumber()), aggregates)));
+                header != null
+                    ? header
+                    : requireNonNull(storedHeader).with(Schema.VERSION_FIELD, commit.getNumber()),
+                aggregates)));
     return changes;
   }
 }

@@ -33,7 +33,8 @@ final class PageReplay {
   PageReplay(Federation federation, CommitLog log, int maxRowCount) {
     this.federation = federation;
     this.log = log;
-    this.maxRowCount = maxRowCount; hasLiveSource = !federation.listLiveSources().isEmpty();
+    this.maxRowCount = maxRowCount;
+    hasLiveSource = !federation.listLiveSources().isEmpty();
     sourcesByShard =
         federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::source));
   }
@@ -80,7 +81,9 @@ final class PageReplay {
 
   private static void discardSlices(List<SliceWriter> writers, IdRange ids, Commit commit) {
     for (SliceWriter writer : listAffected(writers, ids, commit.getNumber())) {
-      writer.getSlice().discard("commit " + commit.getNumber() + " changed unlisted ids in its range");
+      writer
+          .getSlice()
+          .discard("commit " + commit.getNumber() + " changed unlisted ids in its range");
     }
   }
 
@@ -94,7 +97,8 @@ final class PageReplay {
             writers,
             IdRange.closed(commit.documentId(), commit.documentId()),
             commit.getNumber())) {
-      collected.add(new DocumentUpdate(federation, writer.getSlice().getView(), commit, hasLiveSource));
+      collected.add(
+          new DocumentUpdate(federation, writer.getSlice().getView(), commit, hasLiveSource));
       updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(collected.getLast());
     }
     if (collected.isEmpty() || commit.isChunked()) {

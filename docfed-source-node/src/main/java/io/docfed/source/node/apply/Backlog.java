@@ -27,7 +27,9 @@ public record Backlog(long appliedCommit, LogPosition end, IdList ids) {
     IdList.Builder added = new IdList.Builder(0);
     LogPosition next = end;
     for (Commit commit : page.commits()) {
-      if (ids.size() >= MAX_ID_COUNT || !(commit instanceof Commit.DocumentChanges) || commit.findUnlistedIds() != null) {
+      if (ids.size() >= MAX_ID_COUNT
+          || !(commit instanceof Commit.DocumentChanges)
+          || commit.changesUnlistedIds(_ -> true)) {
         return new Backlog(appliedCommit, next, ids.union(added.build()));
       }
       commit.amendments().forEach(amendment -> added.add(amendment.documentId()));

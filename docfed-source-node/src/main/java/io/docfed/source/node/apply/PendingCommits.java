@@ -1,6 +1,5 @@
 package io.docfed.source.node.apply;
 
-import io.docfed.model.id.IdRange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -125,7 +124,7 @@ public final class PendingCommits implements AutoCloseable {
     }
     List<DocumentChange> changes = new ArrayList<>();
     for (Commit commit : commits) {
-      if (commit.findUnlistedIds() instanceof IdRange unlisted && unlisted.contains(id)) {
+      if (commit.changesUnlistedIds(range -> range.contains(id))) {
         return null;
       }
       for (Commit.Amendment amendment : commit.amendments()) {
@@ -176,7 +175,7 @@ public final class PendingCommits implements AutoCloseable {
       if (commit.getNumber() > Math.min(snapshot, lastCommit)) {
         break;
       }
-      if (commit.findUnlistedIds() instanceof IdRange unlisted && ids.overlapsRange(unlisted)) {
+      if (commit.changesUnlistedIds(ids::overlapsRange)) {
         return null;
       }
       for (Commit.Amendment amendment : commit.amendments()) {

@@ -90,7 +90,10 @@ public record ReplayBatch(
       return;
     }
     if (changesByNumber.isEmpty()) {
-      Iterable<ShardChange> changes = last instanceof Commit.BulkCapture capture ? capture.changes() : Iterables.concat(Iterables.transform(last.amendments(), Commit.Amendment::changes));
+      Iterable<ShardChange> changes =
+          last instanceof Commit.BulkCapture capture
+              ? capture.changes()
+              : Iterables.concat(Iterables.transform(last.amendments(), Commit.Amendment::changes));
       data.versions.apply(
           last.getNumber(), Iterables.transform(changes, ShardChange::change), update);
     } else {

@@ -1,29 +1,30 @@
 package io.docfed.store.postgresql.capture;
 
-import java.util.function.BiConsumer;
+import static java.util.Objects.requireNonNull;
+
+import io.docfed.model.change.RowKey;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.value.Row;
 import io.docfed.source.capture.CapturedRow;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.mapping.IdLength;
+import io.docfed.source.mapping.StoredValueException;
 import io.docfed.store.postgresql.table.CatalogColumn;
 import io.docfed.store.postgresql.table.CatalogTable;
-import java.util.stream.Collectors;
-import java.sql.Connection;
-import io.docfed.model.id.DocumentId;
-import io.docfed.source.mapping.FieldMapping;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.docfed.source.mapping.IdLength;
-import io.docfed.model.id.IdList;
-import java.util.List;
-import java.util.Map;
 import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
-import org.jspecify.annotations.Nullable;
-import io.docfed.model.value.Row;
-import io.docfed.model.change.RowKey;
-import java.sql.SQLException;
-import java.util.Set;
 import io.docfed.store.postgresql.table.Sql;
-import io.docfed.source.mapping.StoredValueException;
-import static java.util.Objects.requireNonNull;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the rows of one fragment's table. A row is an array of column texts in the order of {@link
@@ -47,13 +48,15 @@ final class CapturedTable {
   private final List<ColumnDecoder> decoders;
   private final @Nullable Object[] constants;
 
-  private CapturedTable(MappedTable table, long tableId, String qualifiedName, List<String> scanKeyNames) {
+  private CapturedTable(
+      MappedTable table, long tableId, String qualifiedName, List<String> scanKeyNames) {
     this.table = table;
     this.tableId = (int) tableId;
     this.qualifiedName = qualifiedName;
     this.scanKeyNames = scanKeyNames;
     fields = table.listColumns().stream().map(MappedColumn::getMapping).toList();
-    decoders = fields.stream().map(field -> new ColumnDecoder(field, getColumn(field.getName()))).toList();
+    decoders =
+        fields.stream().map(field -> new ColumnDecoder(field, getColumn(field.getName()))).toList();
     constants = new Object[table.getMapping().getFragment().fields().size()];
     for (FieldMapping field : table.getMapping().fields()) {
       constants[field.getField().index()] = field.getConstant();
@@ -64,14 +67,23 @@ final class CapturedTable {
     Sql relation = Sql.bind(table.getSqlName(), "regclass");
     List<String> keyNames = listNames(table.listKeyColumns());
     List<List<String>> indexes =
-        Sql.of(INDEX_QUERY, relation, Sql.bindArray(keyNames, "text"), Sql.bind(keyNames.getFirst(), "text"))
+        Sql.of(
+                INDEX_QUERY,
+                relation,
+                Sql.bindArray(keyNames, "text"),
+                Sql.bind(keyNames.getFirst(), "text"))
             .queryRows(connection, row -> CatalogTable.readList(row, 1));
     return Sql.of(
             "SELECT c.oid, format('%I.%I', nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = {}",
             relation)
         .queryRows(
             connection,
-            row -> new CapturedTable(table, row.getLong(1), row.getString(2), indexes.isEmpty() ? keyNames : indexes.getFirst()))
+            row ->
+                new CapturedTable(
+                    table,
+                    row.getLong(1),
+                    row.getString(2),
+                    indexes.isEmpty() ? keyNames : indexes.getFirst()))
         .getFirst();
   }
 
@@ -129,9 +141,13 @@ final class CapturedTable {
     DocumentId id = null;
     try {
       id = decodeId(texts);
-      return RowKey.of(id, getFragmentIndex(), table.isHeader() ? null : decoders.get(1).toStoredValue(texts[1]));
+      return RowKey.of(
+          id,
+          getFragmentIndex(),
+          table.isHeader() ? null : decoders.get(1).toStoredValue(texts[1]));
     } catch (StoredValueException _) {
-      return new RowKey(id, getFragmentIndex(), null, table.isHeader() ? texts[0] : texts[0] + ", " + texts[1]);
+      return new RowKey(
+          id, getFragmentIndex(), null, table.isHeader() ? texts[0] : texts[0] + ", " + texts[1]);
     }
   }
 
@@ -147,7 +163,8 @@ final class CapturedTable {
     Set<Integer> omittedFields = new HashSet<>(0);
     Map<Integer, String> problems = new HashMap<>(0);
     for (int index = key.id() == null ? 0 : 1; index < texts.length; index++) {
-      int fieldIndex = index == 0 ? CapturedRow.IDENTITY_INDEX : fields.get(index).getField().index();
+      int fieldIndex =
+          index == 0 ? CapturedRow.IDENTITY_INDEX : fields.get(index).getField().index();
       try {
         if (index == 0) {
           var _ = decodeId(texts);

@@ -1,25 +1,26 @@
 package io.docfed.store.postgresql.capture;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.docfed.store.postgresql.table.CatalogTable;
-import java.util.stream.Collectors;
-import java.sql.Connection;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import io.docfed.model.schema.Field;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.mapping.DateFormat;
-import io.docfed.model.schema.Field;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
-import com.google.common.hash.Hashing;
-import java.util.List;
-import com.google.common.collect.Lists;
 import io.docfed.store.postgresql.MappedDatabase;
-import org.jspecify.annotations.Nullable;
-import java.sql.SQLException;
+import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash of all that can change mapped values without an event in the stream: the source's view and
@@ -28,7 +29,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * locks none of the owner's tables.
  */
 final class CatalogFingerprint {
-  /** A root's relfilenode is omitted, because VACUUM FULL changes it, and its TRUNCATE has an event. */
+  /**
+   * A root's relfilenode is omitted, because VACUUM FULL changes it, and its TRUNCATE has an event.
+   */
   private static final String TABLE_EXPRESSION =
       """
       (WITH RECURSIVE root AS (SELECT to_regclass({})::oid AS id),
@@ -60,7 +63,8 @@ final class CatalogFingerprint {
     parts.add(Sql.of(PUBLICATION_EXPRESSION, Sql.quoteLiteral(publication.name())));
     StringJoiner description = new StringJoiner(" ");
     for (FragmentMapping mapping : database.getMappings()) {
-      List<FieldMapping> fields = Lists.asList(mapping.identity(), mapping.fields().toArray(FieldMapping[]::new));
+      List<FieldMapping> fields =
+          Lists.asList(mapping.identity(), mapping.fields().toArray(FieldMapping[]::new));
       parts.add(
           Sql.of(
               TABLE_EXPRESSION,
@@ -69,7 +73,9 @@ final class CatalogFingerprint {
                   .filter(field -> !field.isConstant())
                   .map(field -> Sql.quoteLiteral(field.getName()))
                   .collect(Collectors.joining(", ", "ARRAY[", "]::name[]"))));
-      description.add(mapping.ids().offset() + mapping.ids().prefix()).add(mapping.view().selection().toString());
+      description
+          .add(mapping.ids().offset() + mapping.ids().prefix())
+          .add(mapping.view().selection().toString());
       fields.forEach(field -> description.add(describeField(field)));
     }
     query = Sql.of("SELECT concat_ws(';', {})", Sql.join(", ", parts));

@@ -1,20 +1,20 @@
 package io.docfed.store.postgresql.capture;
 
-import java.util.function.ToDoubleFunction;
 import com.google.common.base.CharMatcher;
-import java.math.BigDecimal;
-import io.docfed.store.postgresql.table.CatalogColumn;
-import java.time.DateTimeException;
 import io.docfed.source.mapping.FieldMapping;
-import java.util.function.Function;
+import io.docfed.source.mapping.StoredValueException;
+import io.docfed.store.postgresql.table.CatalogColumn;
+import io.docfed.store.postgresql.table.MappedColumn;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import io.docfed.store.postgresql.table.MappedColumn;
-import java.math.MathContext;
-import org.jspecify.annotations.Nullable;
-import java.math.RoundingMode;
-import io.docfed.source.mapping.StoredValueException;
 import java.time.ZoneOffset;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the text that a column's output function prints, which is what both the stream and COPY
@@ -34,7 +34,9 @@ final class ColumnDecoder {
   }
 
   private static Function<String, Object> selectParser(FieldMapping mapping, CatalogColumn column) {
-    if (mapping.hasCodes() || mapping.getDateFormat() != null || mapping.getField().type().isText()) {
+    if (mapping.hasCodes()
+        || mapping.getDateFormat() != null
+        || mapping.getField().type().isText()) {
       return selectTextCast(column);
     }
     return switch (column.typeName()) {
@@ -43,7 +45,8 @@ final class ColumnDecoder {
       case "float8" -> text -> shortenFloat(text, DOUBLE_DIGITS, BigDecimal::doubleValue);
       case "bool" -> text -> text.equals("t");
       case "date" -> LocalDate::parse;
-      case "timestamp" -> text -> mapping.toInstant(parseTime(text), mapping.requireTimeZone().normalized());
+      case "timestamp" ->
+          text -> mapping.toInstant(parseTime(text), mapping.requireTimeZone().normalized());
       case "timestamptz" -> text -> parseTime(text.replace("+00", "")).toInstant(ZoneOffset.UTC);
       default -> text -> text;
     };
@@ -54,7 +57,8 @@ final class ColumnDecoder {
     return switch (column.typeName()) {
       case "bpchar" -> CharMatcher.is(' ')::trimTrailingFrom;
       case "bool" -> text -> String.valueOf(text.equals("t"));
-      case "inet" -> text -> text.contains("/") ? text : text + (text.contains(":") ? "/128" : "/32");
+      case "inet" ->
+          text -> text.contains("/") ? text : text + (text.contains(":") ? "/128" : "/32");
       default -> text -> text;
     };
   }
@@ -71,7 +75,8 @@ final class ColumnDecoder {
     if (text.length() <= DATE_LENGTH || text.charAt(DATE_LENGTH) != ' ') {
       throw new DateTimeException(text);
     }
-    return LocalDateTime.parse(text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1));
+    return LocalDateTime.parse(
+        text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1));
   }
 
   /** Throws a {@link StoredValueException} for a value that has no counterpart. */

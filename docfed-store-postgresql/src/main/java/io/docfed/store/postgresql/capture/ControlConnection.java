@@ -1,13 +1,14 @@
 package io.docfed.store.postgresql.capture;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.sql.Connection;
-import io.docfed.model.Deadline;
-import java.time.Duration;
-import io.docfed.store.postgresql.MappedDatabase;
-import org.jspecify.annotations.Nullable;
-import java.sql.SQLException;
 import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.Deadline;
+import io.docfed.store.postgresql.MappedDatabase;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ordinary connection beside a stream. It is replaced regularly, so that after a failover it

@@ -1,20 +1,21 @@
 package io.docfed.store.postgresql.capture;
 
-import java.util.function.IntConsumer;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.ChangeEvent;
-import java.util.function.Consumer;
 import io.docfed.source.capture.ContinuityException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.docfed.model.change.RowKey;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the messages of pgoutput's protocol version 1 into events. That version sends only whole,
@@ -45,7 +46,10 @@ final class PgOutputDecoder {
 
   /** The xidConsumer receives the id of each transaction before its events. */
   PgOutputDecoder(
-      List<CapturedTable> tables, WalPosition start, Consumer<ChangeEvent> consumer, IntConsumer xidConsumer) {
+      List<CapturedTable> tables,
+      WalPosition start,
+      Consumer<ChangeEvent> consumer,
+      IntConsumer xidConsumer) {
     this.tables = tables;
     this.consumer = consumer;
     this.xidConsumer = xidConsumer;
@@ -105,10 +109,14 @@ final class PgOutputDecoder {
     List<Binding> bindings = new ArrayList<>();
     for (CapturedTable table : tables) {
       if (table.getTableId() == Integer.toUnsignedLong(tableId)) {
-        if (!names.containsAll(table.listColumnNames()) || !identityNames.containsAll(table.listKeyNames())) {
-          throw new ContinuityException("a mapped column or the replica identity of " + tableName + " has changed");
+        if (!names.containsAll(table.listColumnNames())
+            || !identityNames.containsAll(table.listKeyNames())) {
+          throw new ContinuityException(
+              "a mapped column or the replica identity of " + tableName + " has changed");
         }
-        bindings.add(new Binding(table, table.listColumnNames().stream().mapToInt(names::indexOf).toArray()));
+        bindings.add(
+            new Binding(
+                table, table.listColumnNames().stream().mapToInt(names::indexOf).toArray()));
       }
     }
     bindingsByTableId.put(tableId, bindings);
@@ -136,7 +144,8 @@ final class PgOutputDecoder {
     }
   }
 
-  private void emitUpsert(Binding binding, @Nullable RowKey oldKey, @Nullable Tuple oldTuple, Tuple newTuple) {
+  private void emitUpsert(
+      Binding binding, @Nullable RowKey oldKey, @Nullable Tuple oldTuple, Tuple newTuple) {
     @Nullable String[] texts = selectTexts(binding, newTuple);
     Set<Integer> omittedIndexes = new HashSet<>(0);
     for (int index = 0; index < texts.length; index++) {
@@ -160,7 +169,8 @@ final class PgOutputDecoder {
   private static RowKey decodeKey(Binding binding, @Nullable String[] texts) {
     CapturedTable table = binding.table();
     if (texts[0] == null || texts[table.getKeyCount() - 1] == null) {
-      throw new ContinuityException("a change of " + table.getQualifiedName() + " lacks a key column");
+      throw new ContinuityException(
+          "a change of " + table.getQualifiedName() + " lacks a key column");
     }
     return table.decodeKey(texts);
   }

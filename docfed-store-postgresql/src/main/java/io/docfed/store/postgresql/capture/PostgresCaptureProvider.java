@@ -1,11 +1,11 @@
 package io.docfed.store.postgresql.capture;
 
-import io.docfed.source.capture.CaptureProvider;
-import io.docfed.store.postgresql.MappedDatabase;
-import io.docfed.source.capture.OwnerDatabase;
-import io.docfed.store.postgresql.PostgresStoreProvider;
-import io.docfed.model.schema.Schema;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.schema.Schema;
+import io.docfed.source.capture.CaptureProvider;
+import io.docfed.source.capture.OwnerDatabase;
+import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.PostgresStoreProvider;
 
 /** Follows the live sources of type {@code postgresql}. */
 public final class PostgresCaptureProvider implements CaptureProvider {

@@ -1,26 +1,26 @@
 package io.docfed.store.postgresql.capture;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.nio.ByteBuffer;
+import com.google.common.base.Splitter;
+import io.docfed.model.Deadline;
+import io.docfed.model.change.RowKey;
+import io.docfed.model.id.IdList;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
-import io.docfed.model.Deadline;
-import java.util.Deque;
-import java.time.Duration;
-import io.docfed.model.id.IdList;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
+import io.docfed.store.postgresql.table.Sql;
+import java.nio.ByteBuffer;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
-import io.docfed.model.change.RowKey;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Set;
-import com.google.common.base.Splitter;
-import io.docfed.store.postgresql.table.Sql;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The stream of one replication slot. */
 final class PostgresChangeStream implements ChangeStream {
@@ -67,7 +67,11 @@ final class PostgresChangeStream implements ChangeStream {
   void awaitEarlierTransactions(Deadline lifetime) {
     Sql newXid =
         Sql.bind(
-            control.call(connection -> Sql.of("SELECT pg_current_xact_id()::text").queryStrings(connection).getFirst()),
+            control.call(
+                connection ->
+                    Sql.of("SELECT pg_current_xact_id()::text")
+                        .queryStrings(connection)
+                        .getFirst()),
             "xid8");
     Sql hasPassed = Sql.of("SELECT WHERE pg_snapshot_xmin(pg_current_snapshot()) > {}", newXid);
     while (!control.call(hasPassed::queryExists)) {
@@ -114,20 +118,30 @@ final class PostgresChangeStream implements ChangeStream {
   private void awaitVisibility() {
     Deadline deadline = Deadline.after(VISIBILITY_TIMEOUT);
     while (!pendingXids.isEmpty()) {
-      removeVisibleXids(control.call(Sql.of("SELECT pg_current_snapshot()::text")::queryStrings).getFirst());
+      removeVisibleXids(
+          control.call(Sql.of("SELECT pg_current_snapshot()::text")::queryStrings).getFirst());
       if (!pendingXids.isEmpty()) {
         if (deadline.isExpired()) {
-          throw control.getDatabase().createUnreachable("a committed transaction stays invisible; it may await a synchronous standby");
+          throw control
+              .getDatabase()
+              .createUnreachable(
+                  "a committed transaction stays invisible; it may await a synchronous standby");
         }
         LockSupport.parkNanos(VISIBILITY_POLL_INTERVAL.toNanos());
       }
     }
   }
 
-  /** A snapshot is {@code xmin:xmax:running,...} with 64-bit ids, of which the stream has 32 bits. */
+  /**
+   * A snapshot is {@code xmin:xmax:running,...} with 64-bit ids, of which the stream has 32 bits.
+   */
   private void removeVisibleXids(String snapshot) {
     List<Integer> xids =
-        Splitter.onPattern("[:,]").omitEmptyStrings().splitToStream(snapshot).map(text -> (int) Long.parseLong(text)).toList();
+        Splitter.onPattern("[:,]")
+            .omitEmptyStrings()
+            .splitToStream(snapshot)
+            .map(text -> (int) Long.parseLong(text))
+            .toList();
     int firstUnassignedXid = xids.get(1);
     Set<Integer> runningXids = Set.copyOf(xids.subList(2, xids.size()));
     pendingXids.removeIf(xid -> xid - firstUnassignedXid < 0 && !runningXids.contains(xid));
@@ -146,7 +160,10 @@ final class PostgresChangeStream implements ChangeStream {
   @Override
   public void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer) {
     CapturedTable table =
-        start.tables().stream().filter(candidate -> candidate.getFragmentIndex() == fragmentIndex).findFirst().orElseThrow();
+        start.tables().stream()
+            .filter(candidate -> candidate.getFragmentIndex() == fragmentIndex)
+            .findFirst()
+            .orElseThrow();
     Sql query = Sql.of("{} WHERE {}", table.selectRows(), table.matchIds(ids));
     control.call(
         connection -> {
@@ -161,7 +178,8 @@ final class PostgresChangeStream implements ChangeStream {
         });
   }
 
-  private static void deliverRows(CapturedTable table, ResultSet rows, BiConsumer<RowKey, CapturedRow> consumer)
+  private static void deliverRows(
+      CapturedTable table, ResultSet rows, BiConsumer<RowKey, CapturedRow> consumer)
       throws SQLException {
     int columnCount = rows.getMetaData().getColumnCount();
     while (rows.next()) {
@@ -181,7 +199,11 @@ final class PostgresChangeStream implements ChangeStream {
           long byteCount =
               slots
                   .findRetainedBytes(connection, slotName, reader.getServerProcessId())
-                  .orElseThrow(() -> control.getDatabase().createUnreachable("it no longer serves the slot " + slotName));
+                  .orElseThrow(
+                      () ->
+                          control
+                              .getDatabase()
+                              .createUnreachable("it no longer serves the slot " + slotName));
           slots.dropIdleSlots(connection, clusterId, slotName);
           return byteCount;
         });

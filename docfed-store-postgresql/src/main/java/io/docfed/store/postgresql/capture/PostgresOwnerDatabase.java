@@ -1,19 +1,20 @@
 package io.docfed.store.postgresql.capture;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.docfed.model.Deadline;
+import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeStream;
-import java.sql.Connection;
-import io.docfed.model.Deadline;
-import com.google.common.hash.Hashing;
-import java.util.List;
-import io.docfed.store.postgresql.MappedDatabase;
-import java.util.Objects;
 import io.docfed.source.capture.OwnerDatabase;
-import io.docfed.model.change.RowKey;
+import io.docfed.store.postgresql.MappedDatabase;
+import java.sql.Connection;
 import java.sql.SQLException;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /** Creates, resumes and removes the streams of one source. */
 final class PostgresOwnerDatabase implements OwnerDatabase {
@@ -88,7 +89,8 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
           List<CapturedTable> tables = bindCheckedTables(connection);
           String slotName = slots.generateName(clusterId);
           reader.createSlot(slotName);
-          return new PostgresChangeStream.Start(tables, new WalPosition(slotName, fingerprint, 0, 0, 0));
+          return new PostgresChangeStream.Start(
+              tables, new WalPosition(slotName, fingerprint, 0, 0, 0));
         });
   }
 
@@ -107,17 +109,24 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
   }
 
   private interface Preparation {
-    PostgresChangeStream.Start prepare(Connection connection, ReplicationReader reader) throws SQLException;
+    PostgresChangeStream.Start prepare(Connection connection, ReplicationReader reader)
+        throws SQLException;
   }
 
   private ChangeStream openStream(long clusterId, Deadline lifetime, Preparation preparation) {
     ControlConnection control = new ControlConnection(database, lifetime);
     ReplicationReader reader = new ReplicationReader(database, lifetime);
     try {
-      PostgresChangeStream.Start start = control.call(connection -> preparation.prepare(connection, reader));
+      PostgresChangeStream.Start start =
+          control.call(connection -> preparation.prepare(connection, reader));
       PostgresChangeStream stream =
           new PostgresChangeStream(
-              control, reader, new CatalogFingerprint(database, publication), slots, clusterId, start);
+              control,
+              reader,
+              new CatalogFingerprint(database, publication),
+              slots,
+              clusterId,
+              start);
       reader.startStream(start.position(), publication.name());
       if (start.position().isInitial()) {
         stream.awaitEarlierTransactions(lifetime);

@@ -1,13 +1,13 @@
 package io.docfed.store.postgresql.capture;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.sql.Connection;
-import java.util.List;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.table.MappedTable;
-import java.sql.SQLException;
 import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** Finds all that keeps a database from being followed safely, with the statements that fix it. */
 final class Prerequisites {
@@ -77,7 +77,11 @@ final class Prerequisites {
   private final ReplicationSlots slots;
   private final Publication publication;
 
-  Prerequisites(MappedDatabase database, Connection connection, ReplicationSlots slots, Publication publication) {
+  Prerequisites(
+      MappedDatabase database,
+      Connection connection,
+      ReplicationSlots slots,
+      Publication publication) {
     this.database = database;
     this.connection = connection;
     this.slots = slots;
@@ -94,11 +98,16 @@ final class Prerequisites {
     }
     String statements = publication.formatMissingStatements(connection, tables);
     if (!statements.isEmpty() && !publication.isCreatable(connection, tables)) {
-      problems.add("the role may not publish the tables, so their owner must, after any change above: " + statements);
+      problems.add(
+          "the role may not publish the tables, so their owner must, after any change above: "
+              + statements);
     }
     if (!problems.isEmpty()) {
       throw database.createError(
-          problems.stream().distinct().collect(Collectors.joining("\n  ", "its database is not ready for mode: live:\n  ", "")));
+          problems.stream()
+              .distinct()
+              .collect(
+                  Collectors.joining("\n  ", "its database is not ready for mode: live:\n  ", "")));
     }
     return tables;
   }
@@ -109,7 +118,8 @@ final class Prerequisites {
     return Sql.of(SERVER_QUERY, hasSlot, hasSlot).queryStrings(connection);
   }
 
-  private List<String> listTableProblems(MappedTable mapped, CapturedTable table) throws SQLException {
+  private List<String> listTableProblems(MappedTable mapped, CapturedTable table)
+      throws SQLException {
     return Sql.of(
             TABLE_QUERY,
             Sql.bind(mapped.getSqlName(), "regclass"),

@@ -1,12 +1,12 @@
 package io.docfed.store.postgresql.capture;
 
-import java.util.stream.Collectors;
-import java.sql.Connection;
-import java.util.List;
 import com.google.common.collect.Lists;
-import java.util.Optional;
-import java.sql.SQLException;
 import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** The publication of exactly one source's mapped tables. The owner may create it in advance. */
 record Publication(String name) {
@@ -14,8 +14,10 @@ record Publication(String name) {
   static final int GENERATED_COLUMNS_VERSION = 18;
 
   /** Returns the statements that make the publication correct, or "" if it is. */
-  String formatMissingStatements(Connection connection, List<CapturedTable> tables) throws SQLException {
-    List<String> tableIds = tables.stream().map(table -> table.getTableId() + "").distinct().toList();
+  String formatMissingStatements(Connection connection, List<CapturedTable> tables)
+      throws SQLException {
+    List<String> tableIds =
+        tables.stream().map(table -> table.getTableId() + "").distinct().toList();
     List<Boolean> isCorrect =
         Sql.of(
                 """
@@ -25,7 +27,9 @@ record Publication(String name) {
                       AND to_jsonb(r) ->> 'prqual' IS NULL AND to_jsonb(r) ->> 'prattrs' IS NULL)
                     FROM pg_publication_rel r WHERE prpubid = p.oid)
                 FROM pg_publication p WHERE pubname = {}""",
-                tableIds.size(), Sql.bindArray(tableIds, "oid"), Sql.bind(name, "name"))
+                tableIds.size(),
+                Sql.bindArray(tableIds, "oid"),
+                Sql.bind(name, "name"))
             .queryRows(connection, row -> row.getBoolean(1));
     if (isCorrect.contains(true)) {
       return "";
@@ -34,7 +38,10 @@ record Publication(String name) {
         .formatted(
             isCorrect.isEmpty() ? "" : "DROP PUBLICATION " + name + "; ",
             name,
-            tables.stream().map(CapturedTable::getQualifiedName).distinct().collect(Collectors.joining(", ")),
+            tables.stream()
+                .map(CapturedTable::getQualifiedName)
+                .distinct()
+                .collect(Collectors.joining(", ")),
             connection.getMetaData().getDatabaseMajorVersion() >= GENERATED_COLUMNS_VERSION
                 ? ", publish_generated_columns = stored"
                 : "");
@@ -64,13 +71,18 @@ record Publication(String name) {
   /** Describes what was done, or what is left to the publication's owner. */
   Optional<String> drop(Connection connection) throws SQLException {
     List<Boolean> isOwned =
-        Sql.of("SELECT pg_has_role(pubowner, 'USAGE') FROM pg_publication WHERE pubname = {}", Sql.bind(name, "name"))
+        Sql.of(
+                "SELECT pg_has_role(pubowner, 'USAGE') FROM pg_publication WHERE pubname = {}",
+                Sql.bind(name, "name"))
             .queryRows(connection, row -> row.getBoolean(1));
     if (isOwned.isEmpty()) {
       return Optional.empty();
     }
     if (!isOwned.getFirst()) {
-      return Optional.of("another role created the publication, and can remove it: DROP PUBLICATION " + name + ";");
+      return Optional.of(
+          "another role created the publication, and can remove it: DROP PUBLICATION "
+              + name
+              + ";");
     }
     Sql.of("DROP PUBLICATION {}", name).execute(connection);
     return Optional.of("dropped the publication " + name);

@@ -1,25 +1,26 @@
 package io.docfed.store.postgresql.capture;
 
-import java.util.concurrent.BlockingQueue;
-import java.nio.ByteBuffer;
-import java.sql.Connection;
-import io.docfed.source.capture.ContinuityException;
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
-import java.time.Duration;
-import java.util.concurrent.LinkedBlockingQueue;
-import org.postgresql.replication.LogSequenceNumber;
+import io.docfed.source.capture.ContinuityException;
 import io.docfed.store.postgresql.MappedDatabase;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.postgresql.PGConnection;
-import org.postgresql.replication.PGReplicationStream;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.Semaphore;
-import java.util.Set;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
 
 /** The replication connection. Its thread reads a bounded number of bytes ahead of the consumer. */
 final class ReplicationReader implements AutoCloseable {
@@ -28,7 +29,9 @@ final class ReplicationReader implements AutoCloseable {
   private static final int STATUS_INTERVAL_MILLIS = 1000;
   private static final ByteBuffer END_OF_STREAM = ByteBuffer.allocate(0);
 
-  /** A missing WAL segment or publication, and an unreadable WAL record. No retry gets past them. */
+  /**
+   * A missing WAL segment or publication, and an unreadable WAL record. No retry gets past them.
+   */
   private static final Set<String> PERMANENT_STATES = Set.of("58P01", "42704", "XX000", "XX001");
 
   private final MappedDatabase database;
@@ -60,7 +63,8 @@ final class ReplicationReader implements AutoCloseable {
   void createSlot(String slotName) throws SQLException {
     var _ = connect();
     try (Statement statement = requireNonNull(connection).createStatement()) {
-      statement.execute("CREATE_REPLICATION_SLOT " + slotName + " LOGICAL pgoutput NOEXPORT_SNAPSHOT");
+      statement.execute(
+          "CREATE_REPLICATION_SLOT " + slotName + " LOGICAL pgoutput NOEXPORT_SNAPSHOT");
     }
   }
 
@@ -94,9 +98,12 @@ final class ReplicationReader implements AutoCloseable {
 
   private void readMessages(PGReplicationStream stream) {
     try {
-      for (ByteBuffer message = stream.read(); message != null && !isClosed; message = stream.read()) {
+      for (ByteBuffer message = stream.read();
+          message != null && !isClosed;
+          message = stream.read()) {
         // The server disconnects a client that does not answer within wal_sender_timeout.
-        while (!freeBytes.tryAcquire(getCost(message), STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+        while (!freeBytes.tryAcquire(
+            getCost(message), STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
           stream.forceUpdateStatus();
         }
         messages.add(message);
@@ -116,7 +123,8 @@ final class ReplicationReader implements AutoCloseable {
   }
 
   private static int getCost(ByteBuffer message) {
-    return Math.min(message.capacity(), MAX_QUEUED_BYTES - MESSAGE_OVERHEAD_BYTES) + MESSAGE_OVERHEAD_BYTES;
+    return Math.min(message.capacity(), MAX_QUEUED_BYTES - MESSAGE_OVERHEAD_BYTES)
+        + MESSAGE_OVERHEAD_BYTES;
   }
 
   private RuntimeException translateError(SQLException error) {
@@ -136,7 +144,8 @@ final class ReplicationReader implements AutoCloseable {
       throw database.createUnreachable("the capture thread was interrupted");
     }
     if (message != null && message.capacity() == 0) {
-      throw Objects.requireNonNullElseGet(failure, () -> database.createUnreachable("the replication reader has stopped"));
+      throw Objects.requireNonNullElseGet(
+          failure, () -> database.createUnreachable("the replication reader has stopped"));
     }
     if (message != null) {
       freeBytes.release(getCost(message));

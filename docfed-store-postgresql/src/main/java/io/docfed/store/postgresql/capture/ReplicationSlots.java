@@ -1,13 +1,13 @@
 package io.docfed.store.postgresql.capture;
 
-import java.sql.Connection;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.List;
-import io.docfed.store.postgresql.MappedDatabase;
 import java.util.OptionalLong;
-import java.sql.SQLException;
-import io.docfed.store.postgresql.table.Sql;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -22,7 +22,8 @@ record ReplicationSlots(String prefix) {
   private record Slot(String name, int activeProcessId, long retainedBytes) {}
 
   String generateName(long clusterId) {
-    return formatClusterPrefix(clusterId) + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+    return formatClusterPrefix(clusterId)
+        + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
   }
 
   private String formatClusterPrefix(long clusterId) {
@@ -66,9 +67,12 @@ record ReplicationSlots(String prefix) {
                   WHEN confirmed_flush_lsn > {} THEN 'is ahead of the commit log, which may have been restored'
                   WHEN pg_current_wal_flush_lsn() <= {} THEN 'is behind the commit log, as after a restore of the database'
                   ELSE '' END FROM {}""",
-                lsn, lsn, slot)
+                lsn,
+                lsn,
+                slot)
             .queryStrings(connection);
-    String problem = problems.isEmpty() ? "no longer exists, as after a failover" : problems.getFirst();
+    String problem =
+        problems.isEmpty() ? "no longer exists, as after a failover" : problems.getFirst();
     if (!problem.isEmpty()) {
       throw new ContinuityException("the replication slot " + position.slotName() + " " + problem);
     }
@@ -77,7 +81,8 @@ record ReplicationSlots(String prefix) {
   }
 
   /** Returns the slot's retained WAL, or empty unless that process of this server reads it. */
-  OptionalLong findRetainedBytes(Connection connection, String slotName, int processId) throws SQLException {
+  OptionalLong findRetainedBytes(Connection connection, String slotName, int processId)
+      throws SQLException {
     return listSlots(connection).stream()
         .filter(slot -> slot.name().equals(slotName) && slot.activeProcessId() == processId)
         .mapToLong(Slot::retainedBytes)
@@ -85,7 +90,8 @@ record ReplicationSlots(String prefix) {
   }
 
   /** Drops the cluster's slots that have no reader, except retainedName. */
-  void dropIdleSlots(Connection connection, long clusterId, String retainedName) throws SQLException {
+  void dropIdleSlots(Connection connection, long clusterId, String retainedName)
+      throws SQLException {
     for (Slot slot : listSlots(connection)) {
       if (slot.activeProcessId() == 0
           && slot.name().startsWith(formatClusterPrefix(clusterId))
@@ -107,7 +113,8 @@ record ReplicationSlots(String prefix) {
     for (Slot slot : slots) {
       if (slot.activeProcessId() != 0) {
         throw database.createError(
-            "the replication slot %s has a reader; stop the source's nodes first".formatted(slot.name()));
+            "the replication slot %s has a reader; stop the source's nodes first"
+                .formatted(slot.name()));
       }
     }
     for (Slot slot : slots) {
@@ -117,6 +124,7 @@ record ReplicationSlots(String prefix) {
   }
 
   private static void dropSlot(Connection connection, Slot slot) throws SQLException {
-    Sql.of("SELECT pg_drop_replication_slot({})", Sql.bind(slot.name(), "name")).execute(connection);
+    Sql.of("SELECT pg_drop_replication_slot({})", Sql.bind(slot.name(), "name"))
+        .execute(connection);
   }
 }

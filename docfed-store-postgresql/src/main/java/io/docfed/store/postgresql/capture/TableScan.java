@@ -1,20 +1,21 @@
 package io.docfed.store.postgresql.capture;
 
-import java.util.ArrayDeque;
-import java.util.function.BiConsumer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.CapturedRow;
+import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
-import org.postgresql.copy.CopyOut;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
-import io.docfed.model.change.RowKey;
-import java.sql.SQLException;
-import io.docfed.store.postgresql.table.Sql;
-import java.util.StringJoiner;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.postgresql.copy.CopyOut;
 
 /**
  * Reads all mapped tables in ranges of a unique index. Each range is one statement, so the scan
@@ -44,7 +45,8 @@ final class TableScan {
     return !remainingTables.isEmpty();
   }
 
-  private boolean copyRange(Connection connection, CapturedTable table, BiConsumer<RowKey, CapturedRow> consumer)
+  private boolean copyRange(
+      Connection connection, CapturedTable table, BiConsumer<RowKey, CapturedRow> consumer)
       throws SQLException {
     CopyOut copy;
     try {

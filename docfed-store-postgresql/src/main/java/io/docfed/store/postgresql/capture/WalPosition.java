@@ -11,7 +11,8 @@ import org.postgresql.replication.LogSequenceNumber;
  * @param fingerprint the {@link CatalogFingerprint} under which the slot was created
  * @param commitLsn the start of the commit record, or 0 before the slot's first transaction
  */
-record WalPosition(String slotName, String fingerprint, long commitLsn, int xid, long commitMicros) {
+record WalPosition(
+    String slotName, String fingerprint, long commitLsn, int xid, long commitMicros) {
   boolean isInitial() {
     return commitLsn == 0;
   }
