@@ -215,7 +215,7 @@ class QueryContractTest {
           {"sql": "SELECT * FORM dossiers"}                                  | INVALID_QUERY     | FORM
           {"sql": "SELECT carier FROM dossiers"}                             | INVALID_QUERY     | carier
           {"sql": "SELECT * FROM dosiers"}                                   | INVALID_QUERY     | dosiers
-          {"sql": "SELECT rank() OVER (ORDER BY mrn) FROM dossiers"}         | UNSUPPORTED_QUERY | (?i)window
+          {"sql": "SELECT 1 FROM dossiers NATURAL JOIN parties"}             | UNSUPPORTED_QUERY | NATURAL
           {"sql": "SELECT * FROM dossiers", "page_size": 0}                  | INVALID_REQUEST   | page_size
           {"sql": "SELECT * FROM dossiers", "allow_partial": "perhaps"}      | INVALID_REQUEST   | allow_partial
           {"sql": "SELECT * FROM dossiers", "snapshot": 999999999}           | INVALID_REQUEST   | snapshot

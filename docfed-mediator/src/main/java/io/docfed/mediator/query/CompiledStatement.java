@@ -2,6 +2,8 @@ package io.docfed.mediator.query;
 
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.PartialInput;
+import io.docfed.planner.logical.PlanNode;
 import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.sql.AnalyzedStatement;
 import io.docfed.planner.sql.DocumentAccess;
@@ -12,9 +14,17 @@ import java.util.stream.Stream;
  * A statement as the plan cache holds it. Immutable.
  *
  * @param needsBinding whether each request runs subqueries or expands arrays before the query
+ * @param needsAllSources whether rows that an input lacks could add or change a row of the answer
+ * @param isSpooled whether its pages are {@link SpooledPages}, since a key cannot resume its
+ *     operators
  */
 record CompiledStatement(
-    AnalyzedStatement analysis, PreparedQuery query, boolean needsBinding, long estimatedBytes) {
+    AnalyzedStatement analysis,
+    PreparedQuery query,
+    boolean needsBinding,
+    boolean needsAllSources,
+    boolean isSpooled,
+    long estimatedBytes) {
   private static final int BYTES_PER_PLAN = 3000;
   private static final int BYTES_PER_EXPRESSION = 200;
   private static final int BYTES_PER_NODE = 64;
@@ -25,7 +35,12 @@ record CompiledStatement(
         new PreparedQuery(analysis.plan(), access, _ -> true),
         !analysis.subqueries().isEmpty()
             || analysis.slots().stream()
-                .anyMatch(slot -> slot.type().kind() == DataType.Kind.ARRAY),
+                .anyMatch(
+                    slot ->
+                        slot.origin() == AnalyzedStatement.Origin.PARAMETER
+                            && slot.type().kind() == DataType.Kind.ARRAY),
+        !PartialInput.isSafe(analysis.plan()),
+        !analysis.plan().listOperators().stream().allMatch(CompiledStatement::passesRowsThrough),
         Stream.concat(
                 Stream.of(analysis.plan()),
                 analysis.subqueries().stream().map(UncorrelatedSubquery::plan))
@@ -33,8 +48,15 @@ record CompiledStatement(
             .sum());
   }
 
+  private static boolean passesRowsThrough(PlanNode<SelectPlan> node) {
+    return node instanceof PlanNode.Query
+        || node instanceof PlanNode.Values
+        || node instanceof PlanNode.Append
+        || node instanceof PlanNode.Filter;
+  }
+
   private static long estimateBytes(SelectPlan plan) {
-    return BYTES_PER_PLAN
+    return BYTES_PER_PLAN * (1L + plan.listOperators().size())
         + plan.listExpressions().stream()
             .mapToLong(
                 expression ->

@@ -60,8 +60,7 @@ record Cursor(
   void write(ByteWriter output) {
     QueryRequestCodec.write(output, request);
     output.writeVarLong(Objects.requireNonNull(request.snapshot()));
-    output.writeSignedVarLong(
-        ChronoUnit.MICROS.between(Instant.EPOCH, Objects.requireNonNull(request.time().now())));
+    output.writeSignedVarLong(request.time().getEpochMicroseconds());
     output.writeVarLong(position.rowCount());
     SqlValueCodec.write(
         output, position.lastSortKey() == null ? null : Arrays.asList(position.lastSortKey()));

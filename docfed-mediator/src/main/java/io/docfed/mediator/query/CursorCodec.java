@@ -110,7 +110,7 @@ final class CursorCodec {
         ErrorCode.INVALID_REQUEST, "cursor is not an unchanged next_cursor of this federation");
   }
 
-  private static byte[] hashPolicy(AccessPolicy policy) {
+  static byte[] hashPolicy(AccessPolicy policy) {
     ByteWriter encoded = new ByteWriter();
     encoded.writeString(Objects.requireNonNullElse(policy.rowFilter(), ""));
     new TreeSet<>(policy.hiddenFields()).forEach(encoded::writeString);

@@ -1,5 +1,6 @@
 package io.docfed.mediator.query;
 
+import io.docfed.mediator.operator.OperatorContext;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.model.DocfedException;
 import io.docfed.model.expression.EvaluationContext;

@@ -1,5 +1,6 @@
 package io.docfed.mediator.query;
 
+import io.docfed.mediator.operator.OperatorContext;
 import io.docfed.model.expression.UnknownValue;
 import io.docfed.model.json.JsonSink;
 import java.util.Arrays;
@@ -8,12 +9,11 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one page of a pipeline. */
+/** The rows of one page. */
 final class PageResult implements QueryResult {
   private final PreparedQuery query;
   private final QueryRequest request;
-  private final Pipeline pipeline;
-  private final PageSequence pages;
+  private final PageSource pages;
   private final OperatorContext context;
   private final Summarizer summarizer;
   private @Nullable Iterator<@Nullable Object[]> tuples;
@@ -31,13 +31,12 @@ final class PageResult implements QueryResult {
   PageResult(
       PreparedQuery query,
       QueryRequest request,
-      Pipeline pipeline,
-      PageSequence pages,
+      PageSource pages,
       OperatorContext context,
       Summarizer summarizer) {
     this.query = query;
     this.request = request;
-    this.pipeline = pipeline;
+
     this.pages = pages;
     this.context = context;
     this.summarizer = summarizer;
@@ -55,8 +54,7 @@ final class PageResult implements QueryResult {
 
   private boolean advance() {
     if (tuples == null) {
-      tuples = pipeline.open();
-      pages.skipReturnedRows(tuples);
+      tuples = pages.open();
     }
     while (tuples.hasNext()) {
       if (rowCount == request.pageSize()) {

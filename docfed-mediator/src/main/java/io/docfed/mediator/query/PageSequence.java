@@ -1,20 +1,15 @@
 package io.docfed.mediator.query;
 
 import com.google.common.collect.Iterators;
-import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.docfed.commitlog.LogPosition;
-import io.docfed.mediator.read.AssembledDocument;
+import io.docfed.mediator.operator.TupleOrder;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.expression.Expression;
-import io.docfed.model.expression.SqlValueCodec;
-import io.docfed.model.io.ByteWriter;
-import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.logical.SortKey;
 import java.util.Iterator;
 import java.util.List;
@@ -32,13 +27,14 @@ import org.jspecify.annotations.Nullable;
  * source can change is continued by a {@link PlannedOrder}. A page beyond it is refused if a {@link
  * RowChecksum} shows that the set of earlier rows has changed.
  */
-final class PageSequence {
+final class PageSequence implements PageSource {
   private final PreparedQuery query;
   private final QueryRequest request;
   private final Cursor.@Nullable Position previous;
   private final QueryContext context;
   private final boolean isVerified;
-  private final ByteWriter encodedRow = new ByteWriter();
+  private final RowsHash hasher;
+  private final Pipeline pipeline;
   private final Pipeline.Environment environment;
 
   private final RowKeys rowKeys;
@@ -93,6 +89,19 @@ final class PageSequence {
     returnedRows = new RowChecksum(rowKeys, stableOrder, _ -> true);
     returnedKeys = rowKeys.createSet();
     rowsHash = previous == null || getReplayedCount() > 0 ? 0 : previous.rowsHash();
+    hasher = new RowsHash(query.plan());
+    pipeline = createPipeline();
+  }
+
+  Pipeline getPipeline() {
+    return pipeline;
+  }
+
+  @Override
+  public Iterator<@Nullable Object[]> open() {
+    Iterator<@Nullable Object[]> tuples = pipeline.open();
+    skipReturnedRows(tuples);
+    return tuples;
   }
 
   private @Nullable PlannedOrder findPlannedOrder() {
@@ -113,15 +122,15 @@ final class PageSequence {
   }
 
   /** Returns the pipeline whose tuples {@link #skipReturnedRows} takes. */
-  Pipeline createPipeline() {
+  private Pipeline createPipeline() {
     PlannedOrder planned = findPlannedOrder();
     if (planned != null) {
       return planned.createPipeline(query, rowKeys, request, environment);
     }
     if (skippedRows != null) {
-      Pipeline pipeline = new Pipeline(query, request, previous, environment);
-      pipeline.recordSkippedRows(skippedRows);
-      return pipeline;
+      Pipeline recording = new Pipeline(query, request, previous, environment);
+      recording.recordSkippedRows(skippedRows);
+      return recording;
     }
     long replayedCount = getReplayedCount();
     return replayedCount == 0
@@ -134,7 +143,7 @@ final class PageSequence {
   }
 
   /** Advances the tuples to the first of this page. Throws if the earlier ones have changed. */
-  void skipReturnedRows(Iterator<@Nullable Object[]> tuples) {
+  private void skipReturnedRows(Iterator<@Nullable Object[]> tuples) {
     if (skippedRows != null) {
       verifySkippedRows(tuples, skippedRows);
     }
@@ -163,15 +172,13 @@ final class PageSequence {
             .distinct()
             .toList();
     throw failedSources.isEmpty()
-        ? new DocfedException(
-            ErrorCode.SNAPSHOT_EXPIRED,
-            "the sources no longer give the rows of the earlier pages; run the query again, with a larger page_size if they keep changing")
+        ? RowsHash.createMismatchError()
         : DocfedException.createSourceUnreachable(
             failedSources, "the order of the earlier pages depends on their data");
   }
 
-  /** Records a row of this page. */
-  void addRow(@Nullable Object[] tuple) {
+  @Override
+  public void addRow(@Nullable Object[] tuple) {
     if (skippedRows != null) {
       returnedRows.addRow(tuple);
     }
@@ -183,32 +190,13 @@ final class PageSequence {
 
   /** Adds what the client sees of a row to the hash. */
   private void hashRow(@Nullable Object[] tuple) {
-    if (!isVerified) {
-      return;
+    if (isVerified) {
+      rowsHash = hasher.extend(rowsHash, tuple);
     }
-    encodedRow.setSize(0);
-    encodedRow.writeSignedVarLong(rowsHash);
-    SelectPlan plan = query.plan();
-    int start = plan.wholeDocuments() ? tuple.length - 1 : plan.sortKeys().size();
-    for (int index = start; index < tuple.length; index++) {
-      SqlValueCodec.write(
-          encodedRow,
-          tuple[index] instanceof AssembledDocument document
-              ? document.id().getStoredValue()
-              : tuple[index]);
-    }
-    rowsHash =
-        Hashing.farmHashFingerprint64()
-            .hashBytes(encodedRow.getArray(), 0, encodedRow.size())
-            .asLong();
   }
 
-  /**
-   * Returns the cursor that follows this page's rowCount rows, or null if it is the last.
-   *
-   * @param lastSortKey that of the last row, if the pipeline had a further one
-   */
-  @Nullable Cursor createCursor(
+  @Override
+  public @Nullable Cursor createCursor(
       long rowCount,
       @Nullable Object @Nullable [] lastSortKey,
       Snapshot snapshot,

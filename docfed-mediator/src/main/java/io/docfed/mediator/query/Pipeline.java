@@ -3,6 +3,14 @@ package io.docfed.mediator.query;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.math.LongMath;
+import io.docfed.mediator.operator.Demand;
+import io.docfed.mediator.operator.ExternalSorter;
+import io.docfed.mediator.operator.GroupTable;
+import io.docfed.mediator.operator.LeafQuery;
+import io.docfed.mediator.operator.OperatorContext;
+import io.docfed.mediator.operator.Operators;
+import io.docfed.mediator.operator.RowEvaluator;
+import io.docfed.mediator.operator.TupleOrder;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.Projection;
@@ -27,6 +35,7 @@ import io.docfed.model.subquery.Order;
 import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Grouping;
+import io.docfed.planner.logical.PlanNode;
 import io.docfed.planner.logical.SelectPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,6 +69,9 @@ final class Pipeline {
   /** The rows to compute: the offset, the page, and one more that proves another page exists. */
   private final long neededCount;
 
+  /** How many rows an operator above will probably read. It limits nothing. */
+  private final long expectedCount;
+
   private final ScanOrder scanOrder;
 
   /** Whether the shown documents may change or disappear during the query. */
@@ -77,7 +89,11 @@ final class Pipeline {
   private @Nullable RowChecksum skippedRows;
 
   /** What a pipeline reads from and runs in. It writes only to its own copy of the slots. */
-  record Environment(DocumentReader reader, OperatorContext context, @Nullable Object[] slots) {}
+  record Environment(
+      DocumentReader reader,
+      QueryReaders readers,
+      OperatorContext context,
+      @Nullable Object[] slots) {}
 
   /** The position is null for the first page. */
   Pipeline(
@@ -85,15 +101,17 @@ final class Pipeline {
       QueryRequest request,
       Cursor.@Nullable Position position,
       Environment environment) {
-    this(original, request, position, environment, null);
+    this(original, request, position, environment, null, Long.MAX_VALUE);
   }
 
-  private Pipeline(
+  Pipeline(
       PreparedQuery original,
       QueryRequest request,
       Cursor.@Nullable Position position,
       Environment environment,
-      @Nullable RetainedDocuments outerDocuments) {
+      @Nullable RetainedDocuments outerDocuments,
+      long expectedCount) {
+    this.expectedCount = expectedCount;
     int slotCount = environment.slots().length;
     this.aggregates =
         new DocumentAggregates(
@@ -132,7 +150,8 @@ final class Pipeline {
     Field orderField = query.scanOrder().order().field();
     boolean isOrderChanging =
         orderField != null && readsReadOnlySource(new Projection(List.of(orderField), List.of()));
-    boolean isTopKTooLarge = orderField != null && neededCount > MAX_FIELD_ORDER_ROW_COUNT;
+    boolean isTopKTooLarge =
+        orderField != null && Math.min(neededCount, expectedCount) > MAX_FIELD_ORDER_ROW_COUNT;
     scanOrder = isTopKTooLarge || isOrderChanging ? ScanOrder.UNSORTED : query.scanOrder();
     boolean retainsDocuments =
         showsReadOnlyParts
@@ -301,34 +320,40 @@ final class Pipeline {
       if (end == null || rowCount >= neededCount) {
         return sorter.finish();
       }
-      // Frees the sorter's memory.
-      sorter.finish().forEachRemaining(_ -> {});
+      sorter.discard();
     }
   }
 
   /** Like {@link #open}, but returns only the columns, which must all be scalar. */
-  Iterator<List<@Nullable Object>> openColumns() {
+  Iterator<@Nullable Object[]> openColumns() {
     int keyCount = plan.sortKeys().size();
-    return Iterators.transform(
-        open(), tuple -> Arrays.asList(tuple).subList(keyCount, tuple.length));
+    return Iterators.transform(open(), tuple -> Arrays.copyOfRange(tuple, keyCount, tuple.length));
   }
 
-  /** Returns the pipeline of a branch of the derived input, sized for the rows that are needed. */
-  Pipeline createBranch(PreparedQuery branch) {
-    boolean passesRowsThrough =
-        !needsSort()
-            && !refillsPage()
-            && plan.groupings().isEmpty()
-            && Objects.requireNonNull(plan.input()).condition().equals(Expression.TRUE);
+  /** Returns the operators of the derived input. */
+  PlanNode<LeafQuery> createInput() {
+    return new PipelineLeaf(query, request, environment, retainedDocuments).createInput(query);
+  }
+
+  Operators createOperators() {
+    return new Operators(context, environment.slots(), request.time().getEpochMicroseconds());
+  }
+
+  /**
+   * Returns what this page needs of the derived input, which starts with the earlier pages' rows.
+   */
+  Demand getInputDemand() {
+    boolean passesRowsThrough = !needsSort() && plan.groupings().isEmpty();
     long skippedCount =
         resumeKey != null && passesRowsThrough ? (Long) Objects.requireNonNull(resumeKey[0]) : 0;
-
-    long pageSize =
-        passesRowsThrough
-            ? Math.max(1, LongMath.saturatedAdd(skippedCount, neededCount))
-            : QueryRequest.UNPAGED;
-    return new Pipeline(
-        branch, request.withPageSize(pageSize), null, environment, retainedDocuments);
+    long rowCount =
+        Math.max(1, LongMath.saturatedAdd(skippedCount, Math.min(neededCount, expectedCount)));
+    return scanOrder.sortedKeyCount() == 0
+        ? Demand.ALL
+        : new Demand(
+            List.of(),
+            rowCount,
+            passesRowsThrough && !refillsPage() && neededCount <= expectedCount);
   }
 
   /** Returns the scan of the documents that may hold rows of this page. Not for a derived input. */
@@ -353,14 +378,15 @@ final class Pipeline {
                   operator, new HeaderField(field), new Literal(resumeKey[0], field.type())));
     }
     // A sort or grouping reads one document beyond the last that it needs.
-    long expectedCount =
+    long rowCount = Math.min(neededCount, expectedCount);
+    long documentCount =
         scanOrder.sortedKeyCount() == 0
             ? Long.MAX_VALUE
             : (needsSort() || !plan.groupings().isEmpty())
-                ? LongMath.saturatedAdd(neededCount, neededCount / 4 + 2)
-                : neededCount;
+                ? LongMath.saturatedAdd(rowCount, rowCount / 4 + 2)
+                : rowCount;
     return new Scan(
-        filter, scanOrder.order(), after, expectedCount, getScanProjection(), retainedDocuments);
+        filter, scanOrder.order(), after, documentCount, getScanProjection(), retainedDocuments);
   }
 
   /** Returns whether later rows replace those whose document has become unreachable or changed. */
@@ -478,25 +504,20 @@ final class Pipeline {
     if (input == null) {
       return joinDocuments()::advance;
     }
-    Iterator<List<@Nullable Object>> rows =
-        Iterators.concat(
-            Iterators.transform(input.rows().iterator(), row -> evaluator.evaluateAll(row)),
-            Iterators.concat(
-                Iterators.transform(
-                    query.getBranches().iterator(), branch -> createBranch(branch).openColumns())));
+
     AtomicLong ordinal = new AtomicLong();
     List<Parameter> targets = new ArrayList<>(input.slots());
     targets.add(input.ordinal());
     return evaluator.bind(
         Iterators.transform(
-            rows,
+            createOperators().open(createInput(), getInputDemand()),
             row -> {
-              @Nullable Object[] tuple = row.toArray(new Object[targets.size()]);
-              tuple[row.size()] = ordinal.incrementAndGet();
+              @Nullable Object[] tuple = Arrays.copyOf(row, targets.size());
+              tuple[row.length] = ordinal.incrementAndGet();
               return tuple;
             }),
         targets,
-        input.condition());
+        Expression.TRUE);
   }
 
   private Iterator<@Nullable Object[]> projectGroups() {
@@ -522,7 +543,7 @@ final class Pipeline {
           return table.finish();
         };
     Iterator<@Nullable Object[]> input = evaluator.project(rows, grouping.getInputs(), keyCount);
-    return ScanOrder.isPerDocument(grouping, plan)
+    return ScanOrder.canStream(grouping, plan)
         ? TupleOrder.createAscending(1).mapRuns(input, aggregation)
         : aggregation.apply(input);
   }

@@ -11,6 +11,7 @@ import io.docfed.model.expression.ExpressionFormatter;
 import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.ItemJoin;
+import io.docfed.planner.logical.OutputColumn;
 import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.logical.SortKey;
 import io.docfed.planner.sql.UncorrelatedSubquery;
@@ -28,9 +29,21 @@ final class PlanDescriber {
   private final PreparedQuery query;
   private final Pipeline pipeline;
   private final ExpressionFormatter formatter;
-  private final Map<Integer, String> computedSlots = new HashMap<>();
+  private final Map<Integer, String> computedSlots;
+
+  /**
+   * Whether the pipeline reads values of an enclosing row, so that its search cannot be planned.
+   */
+  private final boolean isSubplan;
 
   PlanDescriber(Pipeline pipeline) {
+    this(pipeline, Map.of(), false);
+  }
+
+  /** The names are those of the enclosing operators' slots. */
+  PlanDescriber(Pipeline pipeline, Map<Integer, String> slotNames, boolean isSubplan) {
+    this.computedSlots = new HashMap<>(slotNames);
+    this.isSubplan = isSubplan;
     this.query = pipeline.query();
     this.pipeline = pipeline;
     @Nullable Object[] slots = pipeline.getEnvironment().slots();
@@ -58,7 +71,12 @@ final class PlanDescriber {
     return createParentStep(describe(), "run first", Ascii.toLowerCase(kind.name()));
   }
 
-  private PlanStep describe() {
+  /** Returns the text of each scalar column. Must follow {@link #describe}. */
+  List<String> describeColumns() {
+    return OutputColumn.listValues(query.plan().columns()).stream().map(formatter::format).toList();
+  }
+
+  PlanStep describe() {
     SelectPlan plan = query.plan();
     DerivedInput input = plan.input();
     PlanStep step =
@@ -85,7 +103,7 @@ final class PlanDescriber {
           createParentStep(
               step,
               pipeline.getSortedKeyCount() == 0 ? "sort" : "incremental sort",
-              describeOrder(plan.sortKeys()));
+              describeOrder(plan.sortKeys(), formatter));
     }
     long limit = pipeline.getRemainingCount();
     if (limit < Long.MAX_VALUE || pipeline.getOffset() > 0) {
@@ -108,19 +126,8 @@ final class PlanDescriber {
 
   private PlanStep describeInput(DerivedInput input) {
     computedSlots.put(input.ordinal().index(), "row number");
-    for (int i = 0; i < input.slots().size(); i++) {
-      computedSlots.put(input.slots().get(i).index(), "column" + (i + 1));
-    }
-    String condition = formatClause("where ", input.condition());
-    if (input.branches().isEmpty()) {
-      return createStep(input.rows().size() == 1 ? "one row" : "values", condition, List.of());
-    }
-    return createStep(
-        "append",
-        condition,
-        query.getBranches().stream()
-            .map(branch -> new PlanDescriber(pipeline.createBranch(branch)).describe())
-            .toList());
+    return new OperatorDescriber(pipeline.createOperators(), formatter, computedSlots, isSubplan)
+        .describe(pipeline.createInput(), pipeline.getInputDemand());
   }
 
   private PlanStep describeScan(DocumentReader reader) {
@@ -128,7 +135,7 @@ final class PlanDescriber {
     String filter = formatClause(" where ", scan.filter());
     // Estimates and the order of steps come from statistics over documents that the policy hides.
     List<PlanStep> search =
-        query.getAccess().restrictsRows() ? List.of() : List.of(reader.explain(scan));
+        query.getAccess().restrictsRows() || isSubplan ? List.of() : List.of(reader.explain(scan));
     String name = query.getAccess().getSchema().name();
     SourceGrouping sourceGrouping = pipeline.findSourceGrouping();
     return sourceGrouping != null
@@ -177,7 +184,7 @@ final class PlanDescriber {
         .strip();
   }
 
-  private String describeOrder(List<SortKey> keys) {
+  static String describeOrder(List<SortKey> keys, ExpressionFormatter formatter) {
     return keys.stream()
         .map(
             key ->
@@ -197,7 +204,7 @@ final class PlanDescriber {
     return createStep(operation, detail, List.of(input));
   }
 
-  private static PlanStep createStep(String operation, String detail, List<PlanStep> children) {
+  static PlanStep createStep(String operation, String detail, List<PlanStep> children) {
     return new PlanStep(operation, detail, List.of(), UNKNOWN_ROW_COUNT, children);
   }
 }

@@ -31,20 +31,7 @@ record PlannedOrder(List<@Nullable Object[]> keys, boolean hasMore) {
 
   /** Returns the query whose tuples are only the sort keys. */
   static PreparedQuery selectSortKeys(PreparedQuery query) {
-    SelectPlan plan = query.plan();
-    return query.withPlan(
-        new SelectPlan(
-            plan.filter(),
-            plan.input(),
-            plan.joins(),
-            plan.groupings(),
-            plan.sortKeys(),
-            List.of(),
-            false,
-            null,
-            plan.limit(),
-            plan.offset()),
-        Integer.MAX_VALUE);
+    return query.withPlan(query.plan().withColumns(List.of()), Integer.MAX_VALUE);
   }
 
   /**

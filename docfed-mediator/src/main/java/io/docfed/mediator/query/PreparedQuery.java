@@ -11,6 +11,7 @@ import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.ItemJoin;
 import io.docfed.planner.logical.OutputColumn;
+import io.docfed.planner.logical.PlanNode;
 import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.sql.DocumentAccess;
 import io.docfed.planner.sql.SecurityBarrier;
@@ -18,8 +19,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PreparedQuery {
   private final SelectPlan plan;
+  private final @Nullable PlanNode<PreparedQuery> inputRoot;
   private final List<PreparedQuery> branches;
   private final List<ItemAggregate> rowAggregates;
   private final DocumentAccess access;
@@ -50,12 +54,15 @@ final class PreparedQuery {
     this.plan = plan;
     this.access = access;
     DerivedInput input = plan.input();
-    branches =
+    inputRoot =
         input == null
-            ? List.of()
-            : input.branches().stream()
-                .map(branch -> new PreparedQuery(branch, access, isConstantSlot))
-                .toList();
+            ? null
+            : input
+                .root()
+                .transform(
+                    leaf -> new PreparedQuery(leaf, access, isConstantSlot),
+                    UnaryOperator.identity());
+    branches = inputRoot == null ? List.of() : inputRoot.listQueries();
     List<Expression> expressions = new ArrayList<>();
     plan.sortKeys().forEach(key -> expressions.add(key.expression()));
     for (OutputColumn column : plan.columns()) {
@@ -110,7 +117,12 @@ final class PreparedQuery {
     return plan;
   }
 
-  /** Returns the queries of the derived input's branches. */
+  /** Returns the operators of the derived input, which the plan must have. */
+  PlanNode<PreparedQuery> getInput() {
+    return Objects.requireNonNull(inputRoot);
+  }
+
+  /** Returns the queries at the leaves of the derived input. */
   List<PreparedQuery> getBranches() {
     return branches;
   }

@@ -1,6 +1,8 @@
 package io.docfed.mediator.query;
 
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.operator.OperatorContext;
+import io.docfed.mediator.operator.SpillSettings;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.DocumentReaderFactory;
@@ -41,6 +43,7 @@ public final class QueryEngine implements QueryService {
   private final PlanCache plans;
   private final CursorCodec cursors;
   private final SpillSettings spillSettings;
+  private final ResultSpools spools;
 
   /** The secret signs cursors, and must be the same on all mediators of a federation. */
   public QueryEngine(
@@ -54,6 +57,7 @@ public final class QueryEngine implements QueryService {
     this.plans = new PlanCache(schema, readers.getPartitioningFields());
     this.cursors = new CursorCodec(secret);
     this.spillSettings = spillSettings;
+    this.spools = new ResultSpools(spillSettings.directory());
   }
 
   public QueryEngine(
@@ -183,12 +187,40 @@ public final class QueryEngine implements QueryService {
         mode == AnalyzedStatement.Mode.EXECUTE
             ? original
             : original.withPageSize(QueryRequest.UNPAGED);
+    if (request.allowPartial() && statement.needsAllSources()) {
+      request = request.withAllowPartial(false);
+      operators.forbidPartial();
+    }
     Snapshot snapshot = readSnapshot(request.snapshot(), context);
     QueryReaders pageReaders =
         new QueryReaders(readers, context, snapshot, request.useViews(), isTraced);
     StatementBinder binder = new StatementBinder(statement, request, pageReaders, operators, slots);
+    if (statement.isSpooled()
+        && request.pageSize() != QueryRequest.UNPAGED
+        && !request.allowPartial()) {
+      PreparedQuery unbound = statement.query();
+      DocumentReader fetcher = pageReaders.open(unbound, slots, false, operators);
+      if (SpooledPages.canShowDocuments(unbound, fetcher)) {
+        PageSource spooled =
+            new SpooledPages(
+                spools,
+                ResultSpools.createKey(request, snapshot, user),
+                unbound,
+                binder::bind,
+                request,
+                position,
+                context,
+                new Pipeline.Environment(fetcher, pageReaders, operators, slots));
+        return new PageResult(
+            unbound,
+            request,
+            spooled,
+            operators,
+            createSummarizer(spooled, snapshot, user, context));
+      }
+    }
     PreparedQuery query = binder.bind();
-    DocumentReader reader = pageReaders.open(query, slots, request.allowPartial());
+    DocumentReader reader = pageReaders.open(query, slots, request.allowPartial(), operators);
     PageSequence pages =
         new PageSequence(
             query,
@@ -196,22 +228,16 @@ public final class QueryEngine implements QueryService {
             position,
             findUnversionedSlots(statement, context),
             context,
-            new Pipeline.Environment(reader, operators, slots));
-    Pipeline pipeline = pages.createPipeline();
-    PageResult.Summarizer summarizer =
-        (rowCount, lastSortKey) -> {
-          Cursor next =
-              pages.createCursor(rowCount, lastSortKey, snapshot, snapshots::getKnownPosition);
-          String nextCursor = next == null ? null : cursors.encode(next, user);
-          return summarize(snapshot, nextCursor, query.getAccess(), context);
-        };
-    PageResult page = new PageResult(query, request, pipeline, pages, operators, summarizer);
+            new Pipeline.Environment(reader, pageReaders, operators, slots));
+    PageResult page =
+        new PageResult(
+            query, request, pages, operators, createSummarizer(pages, snapshot, user, context));
     if (mode == AnalyzedStatement.Mode.EXECUTE) {
       return page;
     }
     try (page) {
       QueryPlan.Execution execution = null;
-      PlanStep root = new PlanDescriber(pipeline).describeStatement(binder.getSteps());
+      PlanStep root = new PlanDescriber(pages.getPipeline()).describeStatement(binder.getSteps());
       if (isAnalyze) {
         long rowCount = ExplainResult.consume(page);
         execution =
@@ -220,6 +246,19 @@ public final class QueryEngine implements QueryService {
       }
       return new ExplainResult(new QueryPlan(root, execution), page.getSummary());
     }
+  }
+
+  private PageResult.Summarizer createSummarizer(
+      PageSource pages, Snapshot snapshot, Principal user, QueryContext context) {
+    return (rowCount, lastSortKey) -> {
+      Cursor next =
+          pages.createCursor(rowCount, lastSortKey, snapshot, snapshots::getKnownPosition);
+      return summarize(
+          snapshot,
+          next == null ? null : cursors.encode(next, user),
+          plans.getAccess(user.policy()),
+          context);
+    };
   }
 
   /** Returns the subqueries' slots, if any of them has read a read-only source. */

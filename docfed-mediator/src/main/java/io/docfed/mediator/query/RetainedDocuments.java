@@ -3,6 +3,8 @@ package io.docfed.mediator.query;
 import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import io.docfed.mediator.operator.OperatorContext;
+import io.docfed.mediator.operator.SpillFile;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentRetainer;
 import io.docfed.mediator.read.Projection;

@@ -1,6 +1,7 @@
 package io.docfed.mediator.query;
 
 import com.google.common.hash.Hashing;
+import io.docfed.mediator.operator.TupleOrder;
 import io.docfed.model.expression.SqlValueCodec;
 import io.docfed.model.io.ByteWriter;
 import java.util.Arrays;

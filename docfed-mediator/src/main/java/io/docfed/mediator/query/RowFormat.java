@@ -83,7 +83,7 @@ final class RowFormat {
         case UnknownValue value -> {
           JsonValues.writeNull(output);
           missing = beginEntry(missing, keys[i]);
-          writeStrings(missing, value.sources());
+          writeArray(missing, value.sources(), false);
         }
         case QueryResult.JsonValue value -> {
           value.write(sink);
@@ -105,6 +105,10 @@ final class RowFormat {
   }
 
   private static void writeScalar(ByteWriter output, Object value, boolean numbersAsStrings) {
+    if (value instanceof List<?> elements) {
+      writeArray(output, elements, numbersAsStrings);
+      return;
+    }
     boolean isInexact = value instanceof Double || value instanceof Float;
     // JSON has no number for NaN and the infinities.
     boolean isNumber =
@@ -124,13 +128,18 @@ final class RowFormat {
     }
   }
 
-  private static void writeStrings(ByteWriter output, List<String> values) {
+  private static void writeArray(ByteWriter output, List<?> elements, boolean numbersAsStrings) {
     output.writeByte('[');
-    for (int i = 0; i < values.size(); i++) {
+    for (int i = 0; i < elements.size(); i++) {
       if (i > 0) {
         output.writeByte(',');
       }
-      JsonValues.writeString(output, values.get(i));
+      Object element = elements.get(i);
+      if (element == null) {
+        JsonValues.writeNull(output);
+      } else {
+        writeScalar(output, element, numbersAsStrings);
+      }
     }
     output.writeByte(']');
   }

@@ -3,6 +3,7 @@ package io.docfed.mediator.query;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import io.docfed.mediator.operator.TupleOrder;
 import io.docfed.model.expression.Expression;
 import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Expressions;

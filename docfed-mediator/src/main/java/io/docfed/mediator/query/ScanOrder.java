@@ -33,7 +33,14 @@ record ScanOrder(Order order, int sortedKeyCount, boolean separatesDocuments) {
     DerivedInput input = plan.input();
     if (input != null) {
       boolean keepsInputOrder = keys.equals(List.of(SortKey.of(input.ordinal(), false)));
-      return keepsInputOrder ? new ScanOrder(Order.IDENTITY_DESCENDING, 1, false) : UNSORTED;
+      boolean startsWithInputOrder =
+          !keys.isEmpty()
+              && keys.getFirst().descending()
+              && isOrderedSlot(keys.getFirst().expression(), plan)
+              && plan.groupings().stream().allMatch(grouping -> canStream(grouping, plan));
+      return keepsInputOrder || startsWithInputOrder
+          ? new ScanOrder(Order.IDENTITY_DESCENDING, 1, false)
+          : UNSORTED;
     }
     if (keys.isEmpty()
         || !plan.groupings().stream().allMatch(grouping -> isPerDocument(grouping, plan))) {
@@ -61,7 +68,23 @@ record ScanOrder(Order order, int sortedKeyCount, boolean separatesDocuments) {
     return field.type().equals(DataType.BOOLEAN) ? UNSORTED : new ScanOrder(order, 1, false);
   }
 
-  /** Returns whether every group lies within one document, so that the grouping can stream. */
+  /** Returns whether the rows arrive in the order of the grouping's first key. */
+  static boolean canStream(Grouping grouping, SelectPlan plan) {
+    return isPerDocument(grouping, plan)
+        || (!grouping.keys().isEmpty()
+            && isOrderedSlot(grouping.keys().getFirst().slot(), plan)
+            && plan.groupings().stream()
+                .takeWhile(earlier -> !earlier.equals(grouping))
+                .allMatch(earlier -> canStream(earlier, plan)));
+  }
+
+  private static boolean isOrderedSlot(Expression key, SelectPlan plan) {
+    DerivedInput input = plan.input();
+    return input != null
+        && input.orderedSlots().contains(PlanOptimizer.resolveSlot(key, plan.groupings()));
+  }
+
+  /** Returns whether every group lies within one document. */
   static boolean isPerDocument(Grouping grouping, SelectPlan plan) {
     return !grouping.keys().isEmpty()
         && PlanOptimizer.resolveSlot(grouping.keys().getFirst().slot(), plan.groupings())

@@ -3,6 +3,8 @@ package io.docfed.mediator.query;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,4 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record SessionTime(ZoneId zone, @Nullable Instant now) {
   public static final SessionTime DEFAULT = new SessionTime(ZoneOffset.UTC, null);
+
+  /** Returns the value of now(), which must be set, in microseconds since 1970. */
+  long getEpochMicroseconds() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Objects.requireNonNull(now));
+  }
 }

@@ -1,6 +1,8 @@
 package io.docfed.mediator.query;
 
 import com.google.common.collect.Iterators;
+import io.docfed.mediator.operator.ExternalSorter;
+import io.docfed.mediator.operator.TupleOrder;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.DocfedException;

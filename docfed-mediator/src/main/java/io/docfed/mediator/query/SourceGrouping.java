@@ -1,6 +1,8 @@
 package io.docfed.mediator.query;
 
 import com.google.common.collect.Iterators;
+import io.docfed.mediator.operator.GroupTable;
+import io.docfed.mediator.operator.OperatorContext;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;

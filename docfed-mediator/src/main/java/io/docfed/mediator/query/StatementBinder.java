@@ -1,5 +1,7 @@
 package io.docfed.mediator.query;
 
+import com.google.common.collect.Iterators;
+import io.docfed.mediator.operator.OperatorContext;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -108,11 +110,13 @@ final class StatementBinder {
               query,
               request.withAllowPartial(false).withPageSize(isSet ? QueryRequest.UNPAGED : 1),
               null,
-              new Pipeline.Environment(readers.open(query, slots, false), strictContext, slots));
+              new Pipeline.Environment(
+                  readers.open(query, slots, false, strictContext), readers, strictContext, slots));
       if (statement.analysis().mode() != AnalyzedStatement.Mode.EXECUTE) {
         steps.add(new PlanDescriber(pipeline).describeSubquery(subquery.kind()));
       }
-      Iterator<List<@Nullable Object>> rows = pipeline.openColumns();
+      Iterator<List<@Nullable Object>> rows =
+          Iterators.transform(pipeline.openColumns(), Arrays::asList);
       int firstSlot = subquery.slots().getFirst().index();
       switch (subquery.kind()) {
         case SET -> collectSet(firstSlot, rows);

@@ -109,6 +109,11 @@ public final class QueryContext {
     }
   }
 
+  /** Records the read-only sources that an earlier request read for this one. */
+  public synchronized void recordUnversioned(Collection<String> sourceNames) {
+    unversionedSources.addAll(sourceNames);
+  }
+
   /** Records ids that were sent to or received from a source or a materialized view. */
   public synchronized void recordProcessedIds(int idCount) {
     processedIdCount += idCount;

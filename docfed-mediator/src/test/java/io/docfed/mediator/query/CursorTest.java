@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
+import io.docfed.mediator.operator.SpillSettings;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.DataType;

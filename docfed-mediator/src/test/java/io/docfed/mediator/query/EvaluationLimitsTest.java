@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterators;
 import com.google.common.reflect.Reflection;
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.operator.SpillSettings;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.Projection;

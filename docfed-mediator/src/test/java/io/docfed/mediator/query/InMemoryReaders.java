@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /** Reads documents from a list with the interpreter, and records what it was asked for. */
@@ -62,6 +63,9 @@ final class InMemoryReaders implements DocumentReaderFactory {
 
   /** Whether the call fails that reads a header which its document's fetch did not return. */
   boolean failsHeaderReads;
+
+  /** Maps the number of a scan's matches to its estimate. If null, that is all documents. */
+  LongUnaryOperator estimates;
 
   long scannedDocumentCount;
   long fetchedDocumentCount;
@@ -182,7 +186,18 @@ final class InMemoryReaders implements DocumentReaderFactory {
 
     @Override
     public PlanStep explain(Scan scan) {
-      return new PlanStep("subquery", "all", List.of("memory"), documents.size(), List.of());
+      long estimate =
+          estimates == null
+              ? documents.size()
+              : estimates.applyAsLong(
+                  documents.stream()
+                      .filter(
+                          document -> {
+                            values.setDocument(document);
+                            return Interpreter.isTrue(scan.filter(), values);
+                          })
+                      .count());
+      return new PlanStep("subquery", "all", List.of("memory"), estimate, List.of());
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.docfed.commitlog.LogPosition;
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.operator.SpillSettings;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ResourceGovernor;
 import io.docfed.model.Deadline;

@@ -3,6 +3,8 @@ package io.docfed.mediator.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.docfed.mediator.operator.OperatorContext;
+import io.docfed.mediator.operator.SpillSettings;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentRetainer;
 import io.docfed.mediator.read.Projection;

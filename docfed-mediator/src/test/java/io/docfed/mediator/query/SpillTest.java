@@ -2,8 +2,7 @@ package io.docfed.mediator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.docfed.mediator.read.QueryContext;
-import io.docfed.mediator.read.ResourceGovernor;
+import io.docfed.mediator.operator.SpillSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,23 +50,7 @@ class SpillTest {
     OrdersFixture orders = createFixture(60_000, operatorMemoryBytes, Long.MAX_VALUE);
     AtomicLong reservedBytes = new AtomicLong();
     AtomicLong peakBytes = new AtomicLong();
-    orders.governor =
-        new ResourceGovernor() {
-          @Override
-          public boolean admitWork(QueryContext context) {
-            return false;
-          }
-
-          @Override
-          public void reserveMemory(long byteCount) {
-            peakBytes.accumulateAndGet(reservedBytes.addAndGet(byteCount), Math::max);
-          }
-
-          @Override
-          public void releaseMemory(long byteCount) {
-            reservedBytes.addAndGet(-byteCount);
-          }
-        };
+    orders.governor = new CountingGovernor(reservedBytes, peakBytes);
 
     assertThat(orders.query("SELECT code, max(id) FROM orders GROUP BY 1 ORDER BY 2"))
         .hasSize(48_001);

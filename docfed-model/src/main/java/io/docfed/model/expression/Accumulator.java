@@ -3,6 +3,9 @@ package io.docfed.model.expression;
 import io.docfed.model.DocfedException;
 import io.docfed.model.SqlState;
 import io.docfed.model.schema.DataType;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The running state of one aggregate function. The caller removes duplicates for DISTINCT. */
@@ -11,6 +14,7 @@ public final class Accumulator {
   private final DataType resultType;
   private long valueCount;
   private @Nullable Object state;
+  private boolean hasMixedScales;
 
   public Accumulator(AggregateFunction function, DataType resultType) {
     this.function = function;
@@ -41,6 +45,10 @@ public final class Accumulator {
         switch (function) {
           case COUNT -> null;
           case SUM, AVG -> {
+            hasMixedScales |=
+                state instanceof BigDecimal sum
+                    && value instanceof BigDecimal term
+                    && sum.scale() != term.scale();
             Object zero = value instanceof Interval ? Interval.ZERO : (Object) 0L;
             yield Arithmetic.apply(
                 ScalarFunction.ADD, state == null ? zero : state, value, resultType);
@@ -53,10 +61,17 @@ public final class Accumulator {
             variance.add((Number) value);
             yield variance;
           }
-          case STRING_AGG -> {
-            StringAggregate texts = state == null ? new StringAggregate() : (StringAggregate) state;
-            texts.add((RowValue) value);
-            yield texts;
+          case STRING_AGG, ARRAY_AGG, PERCENTILE_CONT, PERCENTILE_DISC, MODE -> {
+            CollectedRows rows =
+                state == null ? new CollectedRows(function) : (CollectedRows) state;
+            rows.add((RowValue) value);
+            yield rows;
+          }
+          case CORR -> {
+            PairStatistics statistics =
+                state == null ? new PairStatistics() : (PairStatistics) state;
+            statistics.add((RowValue) value);
+            yield statistics;
           }
           case ONLY_VALUE -> {
             if (state != null) {
@@ -67,11 +82,38 @@ public final class Accumulator {
         };
   }
 
+  /**
+   * Undoes an earlier {@link #add}. Returns false, and changes nothing, if that cannot be exact.
+   */
+  public boolean tryRemove(@Nullable Object value) {
+    if (value == null) {
+      return true;
+    }
+    boolean isSum = function == AggregateFunction.SUM || function == AggregateFunction.AVG;
+    boolean isExact =
+        switch (function) {
+          case COUNT -> true;
+          case SUM, AVG -> !FloatingPoint.isInstance(value) && !hasMixedScales;
+          case MIN, MAX, BOOL_AND, BOOL_OR -> SqlValues.compare(value, state) != 0;
+          default -> false;
+        };
+    if (isExact && --valueCount == 0) {
+      state = null;
+    } else if (isExact && isSum) {
+      state =
+          Arithmetic.apply(
+              ScalarFunction.SUBTRACT, Objects.requireNonNull(state), value, resultType);
+    }
+    return isExact;
+  }
+
   /** Returns the heap size of the state if it depends on the values, or else 0. */
   public long estimateVariableBytes() {
-    return state instanceof StringAggregate texts
-        ? texts.estimateBytes()
-        : state instanceof String || state instanceof RowValue ? SqlValues.estimateBytes(state) : 0;
+    return state instanceof CollectedRows rows
+        ? rows.estimateBytes()
+        : state instanceof String || state instanceof List || state instanceof RowValue
+            ? SqlValues.estimateBytes(state)
+            : 0;
   }
 
   public @Nullable Object getResult() {
@@ -83,7 +125,9 @@ public final class Accumulator {
       case AVG -> computeAverage(state, valueCount, resultType);
       case STDDEV_SAMP, STDDEV_POP, VAR_SAMP, VAR_POP ->
           ((Variance) state).getResult(function, resultType);
-      case STRING_AGG -> ((StringAggregate) state).getResult();
+      case STRING_AGG, ARRAY_AGG, PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
+          ((CollectedRows) state).getResult();
+      case CORR -> ((PairStatistics) state).getResult();
       case FIRST_VALUE, ONLY_VALUE -> ((RowValue) state).values().getLast();
     };
   }

@@ -1,5 +1,7 @@
 package io.docfed.model.expression;
 
+import java.util.Arrays;
+
 /** The six comparisons. */
 public enum ComparisonOperator {
   EQUAL("="),
@@ -13,6 +15,13 @@ public enum ComparisonOperator {
 
   ComparisonOperator(String symbol) {
     this.symbol = symbol;
+  }
+
+  static ComparisonOperator fromSymbol(String symbol) {
+    return Arrays.stream(values())
+        .filter(operator -> operator.symbol.equals(symbol))
+        .findFirst()
+        .orElseThrow();
   }
 
   public String getSymbol() {

@@ -190,6 +190,9 @@ public final class EvaluationContext {
       throw DocfedException.createSourceUnreachable(
           unknown.sources(), "a derived column needs its data");
     }
+    if (value instanceof FailedValue failure) {
+      throw failure.toException();
+    }
     return value;
   }
 
@@ -207,10 +210,12 @@ public final class EvaluationContext {
    * @return the bytes to pass to {@link #release}
    */
   long retain(@Nullable Object value) {
-    if (!(value instanceof String text) || text.length() < MIN_LARGE_LENGTH) {
+    if (!(value instanceof String text
+        ? text.length() >= MIN_LARGE_LENGTH
+        : value instanceof List)) {
       return 0;
     }
-    long byteCount = SqlValues.estimateBytes(text);
+    long byteCount = SqlValues.estimateBytes(value);
     meter.addWork(byteCount);
     meter.changeMemory(byteCount);
     return byteCount;

@@ -103,6 +103,7 @@ public final class ExpressionFormatter {
                   arguments.getLast().equals(Expression.TRUE) ? " ~* " : " ~ ")
               + ")";
       case ROW -> "(" + formatList(arguments.subList(1, arguments.size())) + ")";
+      case DEFER_ERROR -> format(arguments.getFirst());
       case NEGATE -> "-(" + format(arguments.getFirst()) + ")";
       case CAST -> "CAST(" + format(arguments.getFirst()) + " AS " + call.type() + ")";
       case CASE -> {

@@ -249,8 +249,31 @@ public final class Interpreter {
         yield extreme.getResult();
       }
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO -> evaluateArithmetic(call, context);
+      case ARRAY, ARRAY_CAT, ARRAY_ELEMENT, CARDINALITY, ARRAY_TO_STRING, ANY_ELEMENT ->
+          evaluateArrayFunction(call, context);
+      case DEFER_ERROR -> {
+        try {
+          yield evaluate(arguments.getFirst(), context);
+        } catch (DocfedException e) {
+          yield FailedValue.capture(e);
+        }
+      }
       default -> evaluateFunction(call, context);
     };
+  }
+
+  private static @Nullable Object evaluateArrayFunction(Call call, EvaluationContext context) {
+    @Nullable Object[] values = new Object[call.children().size()];
+    long heldBytes = 0;
+    try {
+      for (int i = 0; i < values.length; i++) {
+        values[i] = evaluate(call.children().get(i), context);
+        heldBytes += context.retain(values[i]);
+      }
+      return ArrayFunctions.apply(call.function(), values, context.getMeter());
+    } finally {
+      context.release(heldBytes);
+    }
   }
 
   /** Strict, but needs no array of arguments, because aggregates evaluate it for every row. */

@@ -95,6 +95,65 @@ final class MathFunctions {
     return Arithmetic.checkDigits(result.setScale(scale, RoundingMode.HALF_UP));
   }
 
+  static Object computeLogarithm(Object number, WorkMeter meter) {
+    if (SqlValues.compare(number, 0L) <= 0) {
+      throw SqlValues.createDataError(
+          SqlState.INVALID_ARGUMENT_FOR_LOGARITHM,
+          "cannot take the logarithm of " + SqlValues.format(number) + ", which is not positive");
+    }
+    if (number instanceof Double value) {
+      return Math.log(value);
+    }
+    BigDecimal value = Arithmetic.toDecimal(number);
+    BigDecimal excess = value.subtract(BigDecimal.ONE).abs();
+    // Near 1, the logarithm is about the distance from it.
+    int weight =
+        excess.signum() == 0
+            ? 0
+            : excess.scaleByPowerOfTen(1).compareTo(BigDecimal.ONE) <= 0
+                ? excess.precision() - excess.scale() - 1
+                : (int) Math.log10(Math.abs(estimateLogarithm(value) * Math.log(10)));
+    int scale = Arithmetic.chooseScale(Arithmetic.MIN_SIGNIFICANT_DIGITS - weight, value);
+    int digitCount = scale + 2 * GUARD_DIGITS;
+    meter.addWork(WORK_PER_SQUARED_DIGIT * digitCount * digitCount);
+    return BigDecimalMath.log(value, new MathContext(digitCount))
+        .setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  /**
+   * Returns the number of the value's bucket: 0 before the start, and bucketCount + 1 from the end.
+   */
+  static Long findBucket(Object value, Object start, Object end, long bucketCount) {
+    int direction = Integer.signum(SqlValues.compare(end, start));
+    boolean isDefined =
+        !(value instanceof Double number)
+            || (!number.isNaN()
+                && Double.isFinite((Double) start)
+                && Double.isFinite((Double) end));
+    if (bucketCount <= 0 || direction == 0 || !isDefined) {
+      throw SqlValues.createDataError(
+          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET,
+          "width_bucket needs a number, two different finite bounds, and a positive count");
+    }
+    if (direction * Integer.signum(SqlValues.compare(value, start)) < 0) {
+      return 0L;
+    }
+    if (direction * Integer.signum(SqlValues.compare(value, end)) >= 0) {
+      return (Long) Arithmetic.convert(bucketCount + 1, DataType.INTEGER);
+    }
+    if (value instanceof Double number) {
+      return (long)
+          ((double) bucketCount * (number - (Double) start) / ((Double) end - (Double) start) + 1);
+    }
+    BigDecimal origin = Arithmetic.toDecimal(start);
+    return 1
+        + Arithmetic.toDecimal(value)
+            .subtract(origin)
+            .multiply(BigDecimal.valueOf(bucketCount))
+            .divide(Arithmetic.toDecimal(end).subtract(origin), 0, RoundingMode.FLOOR)
+            .longValueExact();
+  }
+
   /** Returns the decimal logarithm of a positive number, which may be beyond a double's range. */
   private static double estimateLogarithm(BigDecimal value) {
     int exponent = value.precision() - value.scale() - 1;

@@ -1,5 +1,6 @@
 package io.docfed.model.expression;
 
+import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 
@@ -11,17 +12,27 @@ final class RegexPattern implements CompiledPattern {
   private final Pattern pattern;
 
   RegexPattern(String expression, boolean ignoreCase) {
+    this(expression, RegexTranslator.translate(expression, ignoreCase, false), false);
+  }
+
+  /** The expression is only for error messages. */
+  RegexPattern(String expression, String translation, boolean prefersLongest) {
     try {
-      pattern = Pattern.compile(RegexTranslator.translate(expression, ignoreCase), Pattern.DOTALL);
+      pattern =
+          Pattern.compile(
+              translation, Pattern.DOTALL | (prefersLongest ? Pattern.LONGEST_MATCH : 0));
     } catch (PatternSyntaxException e) {
       throw RegexTranslator.createSyntaxError(expression, e.getDescription());
     }
   }
 
   boolean matches(String text, WorkMeter meter) {
-    return pattern
-        .matcher(new MeteredText(text, meter, WORK_PER_INSTRUCTION * pattern.programSize()))
-        .find();
+    return createMatcher(text, meter).find();
+  }
+
+  Matcher createMatcher(String text, WorkMeter meter) {
+    return pattern.matcher(
+        new MeteredText(text, meter, WORK_PER_INSTRUCTION * pattern.programSize()));
   }
 
   @Override

@@ -36,6 +36,7 @@ final class RegexTranslator {
   private final Deque<Long> groupStartSizes = new ArrayDeque<>();
   private int index;
   private boolean ignoresCase;
+  private boolean capturesGroups;
 
   /** The number of atoms and operators with all repetitions expanded. */
   private long expandedSize;
@@ -46,8 +47,10 @@ final class RegexTranslator {
     this.source = source;
   }
 
-  static String translate(String expression, boolean ignoreCase) {
+  /** Every literal character of the result is escaped or alphanumeric. */
+  static String translate(String expression, boolean ignoreCase, boolean capturesGroups) {
     RegexTranslator translator = new RegexTranslator(expression);
+    translator.capturesGroups = capturesGroups;
     translator.ignoresCase = translator.skip("(?i)") || ignoreCase;
     while (translator.index < expression.length()) {
       translator.translateNext();
@@ -92,11 +95,12 @@ final class RegexTranslator {
     expandedSize++;
     switch (symbol) {
       case '(' -> {
-        if (!skip("?:") && source.startsWith("?", index)) {
+        boolean isCapturing = !skip("?:");
+        if (isCapturing && source.startsWith("?", index)) {
           throw createUnsupportedError("lookaround, or an option other than a leading (?i),");
         }
         groupStartSizes.push(expandedSize);
-        output.append("(?:");
+        output.append(isCapturing && capturesGroups ? "(" : "(?:");
       }
       case ')' -> {
         if (groupStartSizes.isEmpty()) {

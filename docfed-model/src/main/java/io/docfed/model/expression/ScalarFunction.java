@@ -69,5 +69,37 @@ public enum ScalarFunction {
    * Returns a TIMESTAMP that compares with each DATE as a TIMESTAMPTZ does with that date's local
    * midnight. Arguments are the TIMESTAMPTZ and a zone.
    */
-  TO_DATE_ORDER
+  TO_DATE_ORDER,
+  /**
+   * A value that a relational operator computes, which is replaced by a slot before planning.
+   * Arguments are a parameter that identifies the operation, then the values that it reads.
+   */
+  OPERATOR_RESULT,
+  /** Returns its argument, or a {@link FailedValue} if that has a data error. */
+  DEFER_ERROR,
+  /** Arguments are text, a regular expression, its replacement, and the flags. */
+  REGEXP_REPLACE,
+  /** Arguments are text, a length, and optionally the padding. Likewise RPAD. */
+  LPAD,
+  RPAD,
+  INITCAP,
+  TRANSLATE,
+  MD5,
+  /** Subtracts the fields of the second TIMESTAMP from those of the first. */
+  AGE,
+  MAKE_DATE,
+  LN,
+  SIGN,
+  WIDTH_BUCKET,
+  /** Builds an array of its arguments. */
+  ARRAY,
+  /** Concatenates the arrays that are not NULL. */
+  ARRAY_CAT,
+  /** Arguments are an array and an index, numbered from 1. */
+  ARRAY_ELEMENT,
+  CARDINALITY,
+  /** Arguments are an array, a separator, and optionally the text of NULL. */
+  ARRAY_TO_STRING,
+  /** Arguments are an array, the symbol of a comparison, and its left operand. */
+  ANY_ELEMENT
 }

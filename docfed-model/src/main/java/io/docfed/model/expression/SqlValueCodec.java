@@ -1,5 +1,6 @@
 package io.docfed.model.expression;
 
+import io.docfed.model.SqlState;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.math.BigDecimal;
@@ -28,6 +29,7 @@ public final class SqlValueCodec {
   private static final int INTERVAL = 10;
   private static final int ARRAY = 11;
   private static final int ROW = 12;
+  private static final int FAILED = 13;
 
   private SqlValueCodec() {}
 
@@ -91,6 +93,11 @@ public final class SqlValueCodec {
         output.writeByte(UNKNOWN);
         writeAll(output, unknown.sources().toArray());
       }
+      case FailedValue(SqlState state, String message) -> {
+        output.writeByte(FAILED);
+        write(output, state == null ? null : state.name());
+        output.writeString(message);
+      }
       default -> throw new IllegalArgumentException("not a SQL value: " + value.getClass());
     }
   }
@@ -116,6 +123,10 @@ public final class SqlValueCodec {
       case ARRAY -> Arrays.asList(readAll(input));
       case ROW -> new RowValue(Arrays.asList(readAll(input)), input.readSignedVarLong());
       case UNKNOWN -> new UnknownValue(readStrings(input));
+      case FAILED ->
+          new FailedValue(
+              read(input) instanceof String name ? SqlState.valueOf(name) : null,
+              input.readString());
       default -> throw new IllegalArgumentException("unknown value tag " + tag);
     };
   }

@@ -41,6 +41,7 @@ public final class SqlValues {
       case Interval interval -> interval.compareTo((Interval) right);
       case RowValue row -> row.compareTo((RowValue) right);
       case Boolean value -> value.compareTo((Boolean) right);
+      case List<?> elements -> ArrayFunctions.compare(elements, (List<?>) right);
       default -> toTimestamp(left).compareTo(toTimestamp(right));
     };
   }
@@ -54,6 +55,7 @@ public final class SqlValues {
       case Float number -> number + 0.0f;
       case Interval interval -> interval.getSpan();
       case RowValue row -> row.values().stream().map(SqlValues::toHashKey).toList();
+      case List<?> elements -> elements.stream().map(SqlValues::toHashKey).toList();
       case null, default -> value;
     };
   }
@@ -102,6 +104,8 @@ public final class SqlValues {
           toTimestamp(value).toLocalDate();
       case LocalDate _, LocalDateTime _ when type.isTimestamp() -> toTimestamp(value);
       case Interval _ when type.equals(DataType.INTERVAL) -> value;
+      case List<?> elements when type.kind() == DataType.Kind.ARRAY ->
+          ArrayFunctions.cast(elements, type);
       default ->
           throw createDataError(
               SqlState.CANNOT_COERCE, "cannot convert " + formatLiteral(value) + " to " + type);
@@ -115,6 +119,7 @@ public final class SqlValues {
       case Double _, Float _ -> FloatingPoint.format((Number) value);
       case LocalDateTime time ->
           DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
+      case List<?> elements -> ArrayText.format(elements, ArrayFunctions::formatElement);
       default -> value.toString();
     };
   }
@@ -165,7 +170,8 @@ public final class SqlValues {
       case VARCHAR -> text;
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeFunctions.parse(text, type);
       case INTERVAL -> IntervalText.parse(text);
-      case ARRAY, ROW -> null;
+      case ARRAY -> ArrayFunctions.cast(ArrayText.parse(text), type);
+      case ROW -> null;
       case REAL, DOUBLE -> {
         Number number =
             DECIMAL.matcher(text).matches()

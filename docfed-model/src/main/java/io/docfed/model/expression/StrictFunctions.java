@@ -31,6 +31,32 @@ final class StrictFunctions {
       case CEIL -> MathFunctions.round(first, 0, RoundingMode.CEILING);
       case SQRT -> MathFunctions.computeSquareRoot(first);
       case POWER -> MathFunctions.computePower(first, last, context.getMeter());
+      case LN -> MathFunctions.computeLogarithm(first, context.getMeter());
+      case SIGN ->
+          SqlValues.cast(
+              first instanceof Double number && number.isNaN()
+                  ? 0L
+                  : (long) Integer.signum(SqlValues.compare(first, 0L)),
+              type);
+      case WIDTH_BUCKET -> MathFunctions.findBucket(first, values[1], values[2], (Long) last);
+      case AGE -> TimeFunctions.computeAge((LocalDateTime) first, (LocalDateTime) last);
+      case MAKE_DATE -> TimeFunctions.makeDate((Long) first, (Long) values[1], (Long) last);
+      case LPAD, RPAD ->
+          TextFunctions.pad(
+              (String) first,
+              (Long) values[1],
+              values.length > 2 ? (String) last : " ",
+              function == ScalarFunction.LPAD);
+      case INITCAP -> TextFunctions.capitalizeWords((String) first);
+      case TRANSLATE -> TextFunctions.translate((String) first, (String) values[1], (String) last);
+      case MD5 -> TextFunctions.computeMd5((String) first, context.getMeter());
+      case REGEXP_REPLACE ->
+          context
+              .compile(
+                  call,
+                  last + " " + values[1],
+                  _ -> new RegexReplacer((String) values[1], (String) last))
+              .replace((String) first, (String) values[2], context.getMeter());
       case CAST -> SqlValues.cast(first, type);
       case CAST_IN_ZONE -> TimeZones.cast(first, type, toZone(last));
       case TO_DATE_ORDER -> TimeZones.toDateOrder((LocalDateTime) first, toZone(last));
@@ -95,7 +121,15 @@ final class StrictFunctions {
           MODULO,
           CONCAT_WS,
           ROW,
-          ANY ->
+          ANY,
+          OPERATOR_RESULT,
+          DEFER_ERROR,
+          ARRAY,
+          ARRAY_CAT,
+          ARRAY_ELEMENT,
+          CARDINALITY,
+          ARRAY_TO_STRING,
+          ANY_ELEMENT ->
           throw new IllegalArgumentException(function + " is not evaluated as a strict function");
     };
   }

@@ -1,11 +1,16 @@
 package io.docfed.model.expression;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableIntArray;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.SqlState;
 import io.docfed.model.value.Values;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -92,6 +97,56 @@ final class TextFunctions {
   /** A negative count is the number of characters to drop from the start. */
   static String takeRight(String text, long count) {
     return substring(text, 1 + (count < 0 ? -count : countCodePoints(text) - count), null);
+  }
+
+  /** Text that is longer than the length is cut at its end. */
+  static String pad(String text, long length, String padding, boolean padsStart) {
+    long missingCount = length - countCodePoints(text);
+    if (missingCount <= 0 || padding.isEmpty()) {
+      return takeLeft(text, Math.max(0, length));
+    }
+    checkLength(length);
+    String filler =
+        takeLeft(
+            padding.repeat((int) Math.ceilDiv(missingCount, countCodePoints(padding))),
+            missingCount);
+    checkLength((long) filler.length() + text.length());
+    return padsStart ? filler + text : text + filler;
+  }
+
+  /** A word is a sequence of letters and digits. */
+  static String capitalizeWords(String text) {
+    StringBuilder result = new StringBuilder(text.length());
+    boolean isInWord = false;
+    for (int symbol : text.codePoints().toArray()) {
+      result.appendCodePoint(
+          isInWord ? Character.toLowerCase(symbol) : Character.toUpperCase(symbol));
+      isInWord = Character.isLetterOrDigit(symbol);
+    }
+    return result.toString();
+  }
+
+  /** Replaces each of the originals by the replacement at its index, or by nothing. */
+  static String translate(String text, String originals, String replacements) {
+    Map<Integer, Integer> mapping = new HashMap<>();
+    PrimitiveIterator.OfInt remaining = replacements.codePoints().iterator();
+    originals
+        .codePoints()
+        .forEach(
+            symbol -> mapping.putIfAbsent(symbol, remaining.hasNext() ? remaining.nextInt() : -1));
+    StringBuilder result = new StringBuilder(text.length());
+    text.codePoints()
+        .map(symbol -> mapping.getOrDefault(symbol, symbol))
+        .filter(symbol -> symbol >= 0)
+        .forEach(result::appendCodePoint);
+    checkLength(result.length());
+    return result.toString();
+  }
+
+  @SuppressWarnings("deprecation") // The function is MD5 by definition.
+  static String computeMd5(String text, WorkMeter meter) {
+    meter.addWork(4L * text.length());
+    return Hashing.md5().hashString(text, StandardCharsets.UTF_8).toString();
   }
 
   /** Returns the position of the first occurrence, numbered from 1, or 0 if there is none. */

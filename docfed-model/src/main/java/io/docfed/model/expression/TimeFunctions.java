@@ -63,6 +63,34 @@ final class TimeFunctions {
     return checkYear(date.plusDays(dayCount).atStartOfDay()).toLocalDate();
   }
 
+  static LocalDate makeDate(long year, long month, long day) {
+    try {
+      return checkYear(LocalDate.of((int) year, (int) month, (int) day).atStartOfDay())
+          .toLocalDate();
+    } catch (DateTimeException _) {
+      throw SqlValues.createInputError(
+          SqlState.DATETIME_FIELD_OVERFLOW, year + "-" + month + "-" + day, DataType.DATE);
+    }
+  }
+
+  /** A borrowed month has the length of the earlier time's. */
+  static Interval computeAge(LocalDateTime end, LocalDateTime start) {
+    if (end.isBefore(start)) {
+      return computeAge(start, end).negate();
+    }
+    long microseconds = ChronoUnit.MICROS.between(start.toLocalTime(), end.toLocalTime());
+    int days = end.getDayOfMonth() - start.getDayOfMonth() - (microseconds < 0 ? 1 : 0);
+    int months =
+        12 * (end.getYear() - start.getYear())
+            + end.getMonthValue()
+            - start.getMonthValue()
+            - (days < 0 ? 1 : 0);
+    return new Interval(
+        months,
+        days < 0 ? days + start.toLocalDate().lengthOfMonth() : days,
+        Math.floorMod(microseconds, Interval.MICROS_PER_DAY));
+  }
+
   static LocalDateTime addInterval(LocalDateTime time, Interval interval) {
     return checkYear(
         time.plusMonths(interval.months())

@@ -62,6 +62,11 @@ public final class WorkMeter {
     }
   }
 
+  /** Returns the work since the last slice ended. */
+  public long getSliceWork() {
+    return sliceWork;
+  }
+
   /** Reports bytes that the request begins or, if negative, ceases to hold. */
   public void changeMemory(long byteCount) {
     if (byteCount != 0) {

@@ -6,25 +6,23 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * The rows of a plan that does not read documents itself: rows of constants, followed by the rows
- * of each branch, where condition is true. Their order is deterministic.
+ * The rows of a plan that does not read documents itself.
  *
- * @param branches plans that have only scalar columns
- * @param slots hold the columns of the current row
  * @param ordinal holds the number of the current row, which identifies it
+ * @param orderedSlots those that hold an identity in whose descending order the rows arrive
  */
 public record DerivedInput(
-    List<List<Expression>> rows,
-    List<SelectPlan> branches,
-    List<Parameter> slots,
-    Parameter ordinal,
-    Expression condition) {
+    PlanNode<SelectPlan> root, Parameter ordinal, List<Parameter> orderedSlots) {
+  /** Returns the slots that hold the columns of the current row. */
+  public List<Parameter> slots() {
+    return root.slots();
+  }
+
+  DerivedInput withRoot(PlanNode<SelectPlan> replacement) {
+    return new DerivedInput(replacement, ordinal, orderedSlots);
+  }
+
   DerivedInput mapExpressions(UnaryOperator<Expression> mapper, UnaryOperator<Expression> filters) {
-    return new DerivedInput(
-        rows.stream().map(row -> row.stream().map(mapper).toList()).toList(),
-        branches.stream().map(branch -> branch.mapExpressions(mapper, filters)).toList(),
-        slots,
-        ordinal,
-        mapper.apply(condition));
+    return withRoot(root.transform(plan -> plan.mapExpressions(mapper, filters), mapper));
   }
 }

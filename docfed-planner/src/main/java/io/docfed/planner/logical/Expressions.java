@@ -23,6 +23,7 @@ import io.docfed.model.expression.Variable;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +121,43 @@ public final class Expressions {
         expression, node -> node instanceof ItemField field && field.variable().equals(variable));
   }
 
+  public static boolean readsSlot(Expression expression, Collection<? extends Expression> slots) {
+    return contains(expression, node -> node instanceof Parameter && slots.contains(node));
+  }
+
+  public static boolean isOperatorResult(Expression node) {
+    return node instanceof Call call && call.function() == ScalarFunction.OPERATOR_RESULT;
+  }
+
+  public static boolean hasOperatorResult(Expression expression) {
+    return contains(expression, Expressions::isOperatorResult);
+  }
+
+  /** Returns a value whose data errors are raised only when it is read from its slot. */
+  public static Expression deferErrors(Expression value) {
+    return value instanceof Expression.Leaf && !(value instanceof Parameter)
+        ? value
+        : new Call(ScalarFunction.DEFER_ERROR, List.of(value), value.type());
+  }
+
+  /** Undoes {@link #deferErrors}. */
+  static Expression removeDeferral(Expression value) {
+    return value instanceof Call call && call.function() == ScalarFunction.DEFER_ERROR
+        ? call.children().getFirst()
+        : value;
+  }
+
+  /** Replaces each of the slots by the value at the same index. */
+  public static Expression replace(
+      Expression expression, List<Parameter> slots, List<? extends Expression> values) {
+    return transform(
+        expression,
+        node -> {
+          int index = node instanceof Parameter ? slots.indexOf(node) : -1;
+          return index < 0 ? node : values.get(index);
+        });
+  }
+
   /** Returns whether the node itself, without its children, reads the document. */
   public static boolean readsDocument(Expression node) {
     return node instanceof Identity
@@ -191,7 +229,7 @@ public final class Expressions {
                     case CAST, CAST_IN_ZONE ->
                         call.children().getFirst().type().isText()
                             && !(call.children().getFirst() instanceof Literal);
-                    case SQRT, POWER, TO_TIMESTAMP -> true;
+                    case SQRT, POWER, LN, WIDTH_BUCKET, TO_TIMESTAMP, MAKE_DATE -> true;
                     default -> false;
                   };
               case ItemAggregate aggregate -> aggregate.function() == AggregateFunction.ONLY_VALUE;

@@ -40,7 +40,7 @@ public record Grouping(List<Key> keys, List<Aggregate> aggregates, Expression ha
         .toList();
   }
 
-  Grouping mapExpressions(UnaryOperator<Expression> mapper) {
+  public Grouping mapExpressions(UnaryOperator<Expression> mapper) {
     return new Grouping(
         keys.stream().map(key -> new Key(mapper.apply(key.expression()), key.slot())).toList(),
         aggregates.stream()

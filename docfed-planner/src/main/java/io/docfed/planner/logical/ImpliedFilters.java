@@ -5,12 +5,16 @@ import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
 import io.docfed.model.expression.Expression.Comparison;
+import io.docfed.model.expression.Expression.HeaderField;
+import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.expression.Expression.InList;
 import io.docfed.model.expression.Expression.ItemAggregate;
 import io.docfed.model.expression.Expression.Like;
 import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.schema.DataType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +33,10 @@ final class ImpliedFilters {
     return switch (condition) {
       case Expression.And _ ->
           Expressions.and(condition.children().stream().map(ImpliedFilters::addTo).toList());
-      case Expression.Or _, Expression.Exists _ -> condition.mapChildren(ImpliedFilters::addTo);
+      case Expression.Or _ ->
+          Expressions.and(
+              deriveDocumentLists(condition), condition.mapChildren(ImpliedFilters::addTo));
+      case Expression.Exists _ -> condition.mapChildren(ImpliedFilters::addTo);
       case Expression.Not(Expression.Exists exists) -> new Expression.Not(addTo(exists));
       case Comparison comparison
           when Expressions.isConstant(comparison.left())
@@ -41,6 +48,57 @@ final class ImpliedFilters {
               condition);
       default -> Expressions.and(derive(condition), condition);
     };
+  }
+
+  /**
+   * Lists the values to which every disjunct restricts the identity or a header field. If the
+   * disjuncts also test an item, as in {@code (id, key) IN (...)}, no source can evaluate them.
+   */
+  private static Expression deriveDocumentLists(Expression disjunction) {
+    Map<Expression, List<Expression>> common = null;
+    boolean testsItem = false;
+    for (Expression disjunct : disjunction.children()) {
+      Map<Expression, List<Expression>> lists = new LinkedHashMap<>();
+      for (Expression conjunct : Expressions.getConjuncts(disjunct)) {
+        testsItem |=
+            Expressions.getBoundVariable(conjunct) == null
+                && conjunct.children().stream().anyMatch(Expression.ItemField.class::isInstance);
+        addDocumentList(conjunct, lists);
+      }
+      if (common == null) {
+        common = lists;
+      } else {
+        common.keySet().retainAll(lists.keySet());
+        common.forEach((operand, values) -> values.addAll(lists.getOrDefault(operand, List.of())));
+      }
+    }
+    return common == null || !testsItem
+        ? Expression.TRUE
+        : Expressions.and(
+            common.entrySet().stream()
+                .<Expression>map(
+                    list -> new InList(list.getKey(), list.getValue().stream().distinct().toList()))
+                .toList());
+  }
+
+  private static void addDocumentList(
+      Expression conjunct, Map<Expression, List<Expression>> lists) {
+    if (conjunct instanceof InList
+        || (conjunct instanceof Comparison comparison
+            && comparison.operator() == ComparisonOperator.EQUAL)) {
+      List<Expression> operands =
+          conjunct instanceof Comparison && Expressions.isConstant(conjunct.children().getFirst())
+              ? conjunct.children().reversed()
+              : conjunct.children();
+      List<Expression> values = operands.subList(1, operands.size());
+      if ((operands.getFirst() instanceof Identity || operands.getFirst() instanceof HeaderField)
+          && values.stream()
+              .allMatch(
+                  value ->
+                      Expressions.isConstant(value) && !Expressions.hasUndefinedInputs(value))) {
+        lists.putIfAbsent(operands.getFirst(), new ArrayList<>(values));
+      }
+    }
   }
 
   /** Returns TRUE if nothing is implied. */

@@ -6,6 +6,7 @@ import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
 import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.expression.Expression.Literal;
+import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Plans a block: removes stages that cannot change its result, and completes its order. */
 public final class PlanOptimizer {
@@ -46,7 +48,7 @@ public final class PlanOptimizer {
             || block.getColumns().stream().anyMatch(OutputColumn.Items.class::isInstance);
     return new SelectPlan(
         input == null ? policy.apply(normalizer.buildFilter()) : null,
-        input == null ? null : planInput(input, block),
+        input == null ? null : planInput(input, block, wholeDocuments),
         joins,
         List.copyOf(groupings),
         completeOrder(block.output().sortKeys(), listTieBreakers(block, joins)),
@@ -73,42 +75,127 @@ public final class PlanOptimizer {
     return resolved;
   }
 
-  /** Each branch without a limit also applies the condition, so that it reaches the sources. */
-  private DerivedInput planInput(QueryBlock.Input input, QueryBlock block) {
-    Expression condition = block.source().condition();
-    List<SelectPlan> branches = new ArrayList<>();
-    for (QueryBlock branch : input.branches()) {
-      List<Expression> values = branch.listValues();
-      List<Expression> conjuncts =
-          Expressions.getConjuncts(branch.hasLimit() ? Expression.TRUE : condition).stream()
-              .map(conjunct -> QueryBlock.substitute(conjunct, input.slots(), values))
-              .filter(Objects::nonNull)
-              .toList();
-      branches.add(
-          optimize(limitBranch(branch.filter(Expressions.and(conjuncts)), input, block), false));
+  private DerivedInput planInput(QueryBlock.Input input, QueryBlock block, boolean wholeDocuments) {
+    Expression documentId =
+        block.identity() == null ? null : resolveSlot(block.identity(), block.groupings());
+    PlanNode<QueryBlock> root =
+        new JoinPlanner(documentId)
+            .plan(input.root(), Simplifier.simplifyFilter(block.source().condition()));
+    if (root instanceof PlanNode.Append<QueryBlock> union) {
+      root =
+          union.mapInputs(
+              branch ->
+                  branch instanceof PlanNode.Query<QueryBlock> leaf
+                      ? new PlanNode.Query<>(
+                          limitBranch(leaf.query(), union.slots(), block), leaf.slots())
+                      : branch);
     }
-    return new DerivedInput(
-        input.rows(), List.copyOf(branches), input.slots(), input.ordinal(), condition);
+    List<Expression> reads = new ArrayList<>();
+    if (block.groupings().isEmpty()) {
+      reads.addAll(wholeDocuments ? List.of() : block.listValues());
+      block.output().sortKeys().forEach(key -> reads.add(key.expression()));
+      reads.add(Objects.requireNonNullElse(documentId, Expression.TRUE));
+    } else {
+      reads.addAll(block.groupings().getFirst().getInputs());
+    }
+    PlanNode<SelectPlan> planned = planNode(root, collectSlots(Set.of(), reads), true);
+    return new DerivedInput(planned, input.ordinal(), listOrderedSlots(planned));
+  }
+
+  /**
+   * Plans the leaves, with only the columns that are read.
+   *
+   * @param defersErrors whether an operator above may discard a row without reading its columns
+   */
+  private PlanNode<SelectPlan> planNode(
+      PlanNode<QueryBlock> node, Set<Expression> readSlots, boolean defersErrors) {
+    if (node instanceof PlanNode.Query<QueryBlock>(QueryBlock block, List<Parameter> slots)) {
+      List<OutputColumn> columns =
+          IntStream.range(0, slots.size())
+              .filter(i -> readSlots.contains(slots.get(i)))
+              .mapToObj(block.getColumns()::get)
+              .toList();
+      return new PlanNode.Query<>(
+          optimize(
+              block.withColumns(
+                  defersErrors
+                      ? OutputColumn.mapValues(columns, Expressions::deferErrors)
+                      : columns,
+                  false),
+              false),
+          slots.stream().filter(readSlots::contains).toList());
+    }
+    List<Expression> reads = node.listExpressions();
+    if (node instanceof PlanNode.Apply<QueryBlock> apply && apply.lookup() != null) {
+      reads.addAll(apply.lookup().matchSlots());
+    }
+    Set<Expression> inputReads = collectSlots(readSlots, reads);
+    return node.map(
+        new PlanNode.Mapper<>(
+            input ->
+                FilterPushdown.isPositional(node)
+                    ? planNode(input, Set.copyOf(input.slots()), false)
+                    : planNode(input, inputReads, defersErrors),
+            block -> optimize(block, false),
+            UnaryOperator.identity()));
+  }
+
+  private static Set<Expression> collectSlots(Set<Expression> known, List<Expression> reads) {
+    Set<Expression> slots = new HashSet<>(known);
+    reads.stream()
+        .flatMap(read -> Expressions.flatten(read).stream())
+        .filter(Parameter.class::isInstance)
+        .forEach(slots::add);
+    return slots;
+  }
+
+  /** See {@link DerivedInput#orderedSlots}. */
+  private static List<Parameter> listOrderedSlots(PlanNode<SelectPlan> node) {
+    return switch (node) {
+      case PlanNode.Query<SelectPlan>(SelectPlan plan, List<Parameter> slots) -> {
+        List<Expression> values = OutputColumn.listValues(plan.columns());
+        yield IntStream.range(0, slots.size())
+            .filter(i -> isOrderedBy(plan, Expressions.removeDeferral(values.get(i))))
+            .mapToObj(slots::get)
+            .toList();
+      }
+      case PlanNode.Join<SelectPlan> join when join.kind() != PlanNode.Join.Kind.FULL ->
+          listOrderedSlots(join.left());
+      case PlanNode.Filter<SelectPlan> _,
+          PlanNode.Apply<SelectPlan> _,
+          PlanNode.RandomColumn<SelectPlan> _ ->
+          listOrderedSlots(node.listInputs().getFirst());
+      default -> List.of();
+    };
+  }
+
+  private static boolean isOrderedBy(SelectPlan plan, Expression value) {
+    SortKey first = Iterables.getFirst(plan.sortKeys(), null);
+    DerivedInput input = plan.input();
+    if (input != null && SortKey.of(input.ordinal(), false).equals(first)) {
+      return input.orderedSlots().contains(value);
+    }
+    return SortKey.of(value, true).equals(first)
+        && resolveSlot(value, plan.groupings()) instanceof Identity;
   }
 
   /** The first rows of a union in the order of its columns are among those of each branch. */
   private static QueryBlock limitBranch(
-      QueryBlock branch, QueryBlock.Input input, QueryBlock union) {
+      QueryBlock branch, List<Parameter> slots, QueryBlock union) {
     QueryBlock.Output output = union.output();
     if (branch.hasLimit()
         || output.limit().equals(QueryBlock.NO_ROW_COUNT)
         || output.sortKeys().isEmpty()
         || !union.groupings().isEmpty()
         || !union.source().condition().equals(Expression.TRUE)
-        || !output.sortKeys().stream().map(SortKey::expression).allMatch(input.slots()::contains)) {
+        || !output.sortKeys().stream().map(SortKey::expression).allMatch(slots::contains)) {
       return branch;
     }
     List<Expression> values = branch.listValues();
     List<SortKey> order = new ArrayList<>();
     output
         .sortKeys()
-        .forEach(
-            key -> order.add(key.mapExpression(slot -> values.get(input.slots().indexOf(slot)))));
+        .forEach(key -> order.add(key.mapExpression(slot -> values.get(slots.indexOf(slot)))));
     order.addAll(branch.output().sortKeys());
     Expression offset =
         new Call(

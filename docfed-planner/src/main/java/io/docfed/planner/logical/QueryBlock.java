@@ -31,16 +31,11 @@ public record QueryBlock(
   public record Source(@Nullable Input input, List<ItemJoin> joins, Expression condition) {}
 
   /**
-   * The given rows of constants, followed by the rows of each branch.
+   * The rows of a tree of operators.
    *
-   * @param slots hold the columns of the current row
    * @param ordinal holds the number of the current row
    */
-  public record Input(
-      List<List<Expression>> rows,
-      List<QueryBlock> branches,
-      List<Parameter> slots,
-      Parameter ordinal) {}
+  public record Input(PlanNode<QueryBlock> root, Parameter ordinal) {}
 
   /**
    * The select list, ORDER BY, LIMIT and OFFSET.
@@ -65,6 +60,43 @@ public record QueryBlock(
   /** Returns the values of the columns that are not collections. */
   public List<Expression> listValues() {
     return OutputColumn.listValues(getColumns());
+  }
+
+  /** Returns the expressions of the block and of all operators and blocks below it. */
+  public List<Expression> listExpressions() {
+    List<Expression> expressions = new ArrayList<>(listValues());
+    expressions.addAll(List.of(source.condition(), output.limit(), output.offset()));
+    output.sortKeys().forEach(key -> expressions.add(key.expression()));
+    source
+        .joins()
+        .forEach(join -> expressions.addAll(List.of(join.condition(), join.postFilter())));
+    for (Grouping grouping : groupings) {
+      expressions.addAll(grouping.getInputs());
+      expressions.add(grouping.having());
+    }
+    if (source.input() != null) {
+      expressions.addAll(listExpressions(source.input().root()));
+    }
+    return expressions;
+  }
+
+  /** Returns the expressions of all operators and blocks of a tree. */
+  public static List<Expression> listExpressions(PlanNode<QueryBlock> root) {
+    List<Expression> expressions = new ArrayList<>();
+    root.flatten().forEach(node -> expressions.addAll(node.listExpressions()));
+    root.listQueries().forEach(block -> expressions.addAll(block.listExpressions()));
+    return expressions;
+  }
+
+  /** Returns the block with the values as its columns. */
+  public QueryBlock withValues(List<? extends Expression> values) {
+    return withColumns(
+        values.stream().<OutputColumn>map(value -> new OutputColumn.Scalar("", value)).toList(),
+        false);
+  }
+
+  public QueryBlock withOutput(Output replacement) {
+    return new QueryBlock(source, groupings, identity, replacement);
   }
 
   public boolean hasLimit() {
@@ -143,6 +175,7 @@ public record QueryBlock(
     }
     boolean isMovable =
         !Expressions.hasUndefinedInputs(conjunct)
+            && !Expressions.hasOperatorResult(conjunct)
             && !Expressions.contains(
                 conjunct,
                 node ->

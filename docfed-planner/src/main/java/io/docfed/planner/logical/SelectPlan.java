@@ -32,8 +32,43 @@ public record SelectPlan(
     @Nullable Expression documentId,
     Expression limit,
     Expression offset) {
+  public boolean hasLimit() {
+    return !limit.equals(QueryBlock.NO_ROW_COUNT) || !offset.equals(QueryBlock.NO_ROW_COUNT);
+  }
+
+  /** Returns the plan with other columns, which are scalar, and without a shown document. */
+  public SelectPlan withColumns(List<OutputColumn> scalars) {
+    return new SelectPlan(
+        filter, input, joins, groupings, sortKeys, scalars, false, null, limit, offset);
+  }
+
+  SelectPlan withSource(
+      @Nullable Expression newFilter, @Nullable DerivedInput newInput, List<ItemJoin> newJoins) {
+    return new SelectPlan(
+        newFilter,
+        newInput,
+        newJoins,
+        groupings,
+        sortKeys,
+        columns,
+        wholeDocuments,
+        documentId,
+        limit,
+        offset);
+  }
+
+  /** Returns the operators below the plan, including those of the plans at their leaves. */
+  public List<PlanNode<SelectPlan>> listOperators() {
+    List<PlanNode<SelectPlan>> nodes = new ArrayList<>();
+    if (input != null) {
+      nodes.addAll(input.root().flatten());
+      input.root().listQueries().forEach(leaf -> nodes.addAll(leaf.listOperators()));
+    }
+    return nodes;
+  }
+
   /**
-   * Returns the plan with its expressions and those of its branches mapped.
+   * Returns the plan with its expressions and those of its input mapped.
    *
    * @param filters maps the document filters, and mapper all other expressions
    */
@@ -60,7 +95,7 @@ public record SelectPlan(
         mapper.apply(offset));
   }
 
-  /** Returns the expressions of the plan and of its branches. */
+  /** Returns the expressions of the plan and of its input. */
   public List<Expression> listExpressions() {
     List<Expression> expressions = new ArrayList<>();
     UnaryOperator<Expression> collector =

@@ -28,7 +28,13 @@ import java.util.Set;
 public final class Simplifier {
   private static final int MAX_FOLDED_BYTES = 256;
   private static final Set<ScalarFunction> EXPENSIVE_FUNCTIONS =
-      Set.of(ScalarFunction.POWER, ScalarFunction.MATCH_REGEX);
+      Set.of(
+          ScalarFunction.POWER,
+          ScalarFunction.LN,
+          ScalarFunction.MATCH_REGEX,
+          ScalarFunction.REGEXP_REPLACE,
+          ScalarFunction.LPAD,
+          ScalarFunction.RPAD);
 
   private Simplifier() {}
 

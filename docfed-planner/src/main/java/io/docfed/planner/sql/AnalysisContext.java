@@ -17,10 +17,14 @@ import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.sql.AnalyzedStatement.Origin;
 import io.docfed.planner.sql.AnalyzedStatement.Slot;
 import io.docfed.planner.sql.grammar.SqlParser.ParameterContext;
+import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
+import io.docfed.planner.sql.grammar.SqlParser.SubqueryContext;
 import java.time.ZoneOffset;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,7 +50,10 @@ final class AnalysisContext {
   private static final int MAX_COLUMN_DEPTH = 400;
 
   private final DocumentAccess access;
-  private final boolean isPolicy;
+  private final @Nullable OperatorRequirements requirements;
+  private final OperatorCalls operatorCalls = new OperatorCalls(this);
+  private final Deque<Correlation> openCorrelations = new ArrayDeque<>();
+  private final Map<Expression, List<Expression>> primaryKeysBySlot = new HashMap<>();
   private final List<UncorrelatedSubquery> subqueries = new ArrayList<>();
   private final List<@Nullable DataType> declaredTypes;
   private final List<Slot> slots = new ArrayList<>();
@@ -62,9 +69,12 @@ final class AnalysisContext {
   /** One occurrence of a parameter, and the type that its position needs. */
   record ParameterUse(int parameterIndex, DataType type) {}
 
-  /** With isPolicy, the text is a row filter, which is always read in UTC. */
-  AnalysisContext(DocumentAccess access, List<@Nullable DataType> declaredTypes, boolean isPolicy) {
-    this.isPolicy = isPolicy;
+  /** Without requirements, the text is a row filter, which is always read in UTC. */
+  AnalysisContext(
+      DocumentAccess access,
+      List<@Nullable DataType> declaredTypes,
+      @Nullable OperatorRequirements requirements) {
+    this.requirements = requirements;
     this.access = access;
     this.declaredTypes = declaredTypes;
   }
@@ -139,7 +149,7 @@ final class AnalysisContext {
 
   /** Returns the id of the session's time zone. */
   Expression getTimeZone() {
-    return isPolicy
+    return requirements == null
         ? new Literal(ZoneOffset.UTC.getId(), DataType.VARCHAR)
         : parametersBySlot.computeIfAbsent(
             new Slot(Origin.TIME_ZONE, -1, DataType.VARCHAR), this::addSlot);
@@ -150,6 +160,71 @@ final class AnalysisContext {
     return addSlot(new Slot(Origin.ROW, -1, type));
   }
 
+  List<Parameter> allocateSlots(List<Expression> values) {
+    return values.stream().map(value -> allocateSlot(value.type())).toList();
+  }
+
+  /** Returns a slot that an operator sets for its subplan. */
+  Parameter allocateOperatorSlot(DataType type) {
+    return addSlot(new Slot(Origin.OPERATOR, -1, type));
+  }
+
+  OperatorCalls getOperatorCalls() {
+    return operatorCalls;
+  }
+
+  /** Returns the correlations of the subplans whose analysis is in progress. */
+  Deque<Correlation> getOpenCorrelations() {
+    return openCorrelations;
+  }
+
+  /** Returns whether the block depends on an enclosing row, so that it cannot run first. */
+  boolean readsEnclosingRow(QueryBlock block) {
+    List<Parameter> openSlots =
+        openCorrelations.stream()
+            .flatMap(correlation -> correlation.listAllSlots().stream())
+            .toList();
+    return !openSlots.isEmpty()
+        && block.listExpressions().stream()
+            .anyMatch(expression -> Expressions.readsSlot(expression, openSlots));
+  }
+
+  /** Returns whether an earlier analysis has found that a SELECT or subquery needs operators. */
+  boolean needsOperators(ParserRuleContext node) {
+    return requirements != null && requirements.contains(node);
+  }
+
+  /** Returns the exception that restarts the analysis with join operators in the part's SELECT. */
+  RuntimeException requireJoinOperators(ParserRuleContext part) {
+    return require(SelectContext.class, part);
+  }
+
+  /** Likewise, so that an operator runs the subquery that contains the part. */
+  RuntimeException requireSubplan(ParserRuleContext part) {
+    return require(SubqueryContext.class, part);
+  }
+
+  private RuntimeException require(
+      Class<? extends ParserRuleContext> nodeClass, ParserRuleContext part) {
+    return requirements == null
+        ? DocumentAccess.createRowFilterError(part)
+        : requirements.add(nodeClass, part);
+  }
+
+  /** Records the slots of a stored table's primary key for the slot of one of its columns. */
+  void setPrimaryKey(Parameter slot, List<Expression> key) {
+    primaryKeysBySlot.put(slot, key);
+  }
+
+  boolean isIdentitySlot(Expression value) {
+    List<Expression> primaryKey = findPrimaryKey(value);
+    return primaryKey != null && primaryKey.getFirst().equals(value);
+  }
+
+  @Nullable List<Expression> findPrimaryKey(Expression slot) {
+    return primaryKeysBySlot.get(slot);
+  }
+
   boolean isRowSlot(Expression node) {
     return node instanceof Parameter slot
         && !TypeRules.isUntyped(slot)
@@ -158,7 +233,10 @@ final class AnalysisContext {
 
   /** Plans a block under the user's policy. */
   SelectPlan optimize(QueryBlock block, boolean wholeDocuments) {
-    return new PlanOptimizer(getSchema(), access::restrictFilter).optimize(block, wholeDocuments);
+    SelectPlan plan =
+        new PlanOptimizer(getSchema(), access::restrictFilter).optimize(block, wholeDocuments);
+    operatorCalls.checkAllPlaced(plan);
+    return plan;
   }
 
   /** Plans a block that has only scalar columns, and returns the slots of its result. */

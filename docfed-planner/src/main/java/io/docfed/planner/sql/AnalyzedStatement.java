@@ -50,8 +50,10 @@ public record AnalyzedStatement(
     CURRENT_TIME,
     TIME_ZONE,
     SUBQUERY,
-    /** A key or aggregate of a grouping, or a column of a derived input. */
-    ROW
+    /** A key or aggregate of a grouping, or a column of an operator's rows. */
+    ROW,
+    /** An operator sets it for each run of a subplan, within which it is a constant. */
+    OPERATOR
   }
 
   /**
@@ -76,7 +78,12 @@ public record AnalyzedStatement(
   public static AnalyzedStatement analyze(
       String sql, List<@Nullable DataType> declaredTypes, DocumentAccess access) {
     StatementContext statement = StatementParser.parse(sql, SqlParser::statement);
-    AnalysisContext context = new AnalysisContext(access, declaredTypes, false);
+    return OperatorRequirements.analyze(
+        requirements ->
+            analyze(statement, new AnalysisContext(access, declaredTypes, requirements)));
+  }
+
+  private static AnalyzedStatement analyze(StatementContext statement, AnalysisContext context) {
     QueryBlock block =
         QueryAnalyzer.analyzeUncorrelated(
             new Scope(context), QuerySyntax.of(statement.query()), true);
@@ -128,7 +135,7 @@ public record AnalyzedStatement(
               case CURRENT_TIME ->
                   LocalDateTime.ofInstant(now.truncatedTo(ChronoUnit.MICROS), ZoneOffset.UTC);
               case TIME_ZONE -> zone.getId();
-              case SUBQUERY, ROW -> null;
+              case SUBQUERY, ROW, OPERATOR -> null;
             };
       } catch (DocfedException e) {
         throw new DocfedException(

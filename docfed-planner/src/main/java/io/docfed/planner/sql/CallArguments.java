@@ -63,7 +63,9 @@ record CallArguments(ExpressionAnalyzer analyzer, CallContext call) {
       String expected =
           minimum == maximum
               ? "" + minimum
-              : maximum == Integer.MAX_VALUE ? "at least " + minimum : minimum + " or " + maximum;
+              : maximum == Integer.MAX_VALUE
+                  ? "at least " + minimum
+                  : minimum + (maximum == minimum + 1 ? " or " : " to ") + maximum;
       throw SqlException.createInvalid(
           SqlState.UNDEFINED_FUNCTION,
           call,

@@ -2,6 +2,7 @@ package io.docfed.planner.sql;
 
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.sql.grammar.SqlParser;
+import io.docfed.planner.sql.grammar.SqlParser.ArrayContext;
 import io.docfed.planner.sql.grammar.SqlParser.AtTimeZoneContext;
 import io.docfed.planner.sql.grammar.SqlParser.CallContext;
 import io.docfed.planner.sql.grammar.SqlParser.CaseContext;
@@ -14,6 +15,7 @@ import io.docfed.planner.sql.grammar.SqlParser.PostfixCastContext;
 import io.docfed.planner.sql.grammar.SqlParser.ScalarSubqueryContext;
 import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
 import io.docfed.planner.sql.grammar.SqlParser.SingleColumnContext;
+import io.docfed.planner.sql.grammar.SqlParser.SubscriptContext;
 import io.docfed.planner.sql.grammar.SqlParser.TypeContext;
 import io.docfed.planner.sql.grammar.SqlParser.TypedLiteralContext;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -42,6 +44,8 @@ final class ColumnNames {
       case PostfixCastContext cast -> findOperandName(cast.value());
       case CollateContext collate -> findOperandName(collate.value());
       case CaseContext choice when choice.otherwise != null -> findOperandName(choice.otherwise);
+      case SubscriptContext subscript -> findOperandName(subscript.value());
+      case ArrayContext _ -> "array";
       case ExistsContext _ -> "exists";
       case AtTimeZoneContext _ -> "timezone";
       case PositionContext _ -> "position";

@@ -23,9 +23,7 @@ final class CommonTables {
   CommonTables(Scope enclosing, @Nullable WithContext with) {
     Scope current = enclosing;
     if (with != null) {
-      if (with.RECURSIVE() != null) {
-        throw SqlException.createUnsupported(with, "WITH RECURSIVE");
-      }
+
       for (CommonTableContext table : with.commonTable()) {
         String name = Syntax.getName(table.identifier());
         if (definitions.put(name, new Definition(table, current)) != null) {
@@ -60,6 +58,10 @@ final class CommonTables {
     CommonTableContext node = definition.node();
     if (!usedNames.add(name)) {
       scope.getContext().countCopiedNodes(node.getSourceInterval().length(), node);
+    }
+    if (((WithContext) node.getParent()).RECURSIVE() != null
+        && RecursiveTable.namesTable(node.query(), name)) {
+      return new RecursiveTable(definition.scope(), node).analyze();
     }
     return QueryAnalyzer.renameColumns(
         QueryAnalyzer.analyzeUncorrelated(definition.scope(), QuerySyntax.of(node.query()), false),

@@ -23,7 +23,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Turns one subquery into EXISTS tests and aggregates over the items of the current document. */
+/**
+ * Turns one subquery into EXISTS tests and aggregates over the items of the current document. One
+ * that does not fit restarts the analysis, and becomes a subplan.
+ */
 final class CorrelatedSubquery {
   private final Scope scope;
   private final SelectContext select;
@@ -39,15 +42,12 @@ final class CorrelatedSubquery {
     this.grouping = clauses.grouping();
     this.output = clauses.output();
     this.isDistinct = clauses.isDistinct();
-    if (from.continuesPipeline()) {
-      throw createError("a derived table that has LIMIT, UNION or groups of several documents");
-    }
-    if (!output.offset().equals(QueryBlock.NO_ROW_COUNT)) {
-      throw createError("OFFSET");
-    }
-    if (grouping != null
-        && !grouping.keys().stream().allMatch(key -> key.expression() instanceof Identity)) {
-      throw createError("GROUP BY, except by the identity,");
+    if (from.continuesPipeline()
+        || clauses.needsOperators()
+        || !output.offset().equals(QueryBlock.NO_ROW_COUNT)
+        || (grouping != null
+            && !grouping.keys().stream().allMatch(key -> key.expression() instanceof Identity))) {
+      throw requireSubplan();
     }
   }
 
@@ -56,14 +56,14 @@ final class CorrelatedSubquery {
   }
 
   Expression testExistence() {
-    checkLimit(Long.MAX_VALUE, "LIMIT, except of a positive number,");
+    checkLimit(Long.MAX_VALUE);
     from.getLinks().check(true);
     return testExistence(Expression.TRUE);
   }
 
   /** Returns whether the current document's identity is in the subquery's column of identities. */
   Expression testMembership() {
-    checkLimit(0, "LIMIT");
+    checkLimit(0);
     Relation inner =
         select.selectItem(0) instanceof SingleColumnContext column
             ? scope.findIdentityRelation(column.expression())
@@ -80,10 +80,10 @@ final class CorrelatedSubquery {
 
   /** Returns the three-valued OR of a comparison over the subquery's rows. */
   Expression testAny(Expression comparison) {
-    checkLimit(0, "LIMIT");
+    checkLimit(0);
     from.getLinks().check(true);
-    if (grouping != null) {
-      throw createError("an aggregate in IN or ANY, except grouped by the identity,");
+    if (grouping != null || Expressions.hasOperatorResult(comparison)) {
+      throw requireSubplan();
     }
     scope.getContext().countCopies(Expressions.and(comparison, from.getCondition()), 1, select);
     return Expressions.or(
@@ -94,7 +94,7 @@ final class CorrelatedSubquery {
 
   /** Returns the value of the only row or, after LIMIT 1, of the first. */
   Expression selectValue(Expression value) {
-    checkLimit(1, "a LIMIT other than 1");
+    checkLimit(1);
     from.getLinks().check(true);
     if (grouping != null) {
       return Expressions.createConditional(
@@ -104,7 +104,7 @@ final class CorrelatedSubquery {
     if (from.getJoins().isEmpty()) {
       return Expressions.createConditional(condition, value);
     }
-    Variable variable = getOnlyVariable("a value");
+    Variable variable = getOnlyVariable();
     boolean isFirst = !output.limit().equals(QueryBlock.NO_ROW_COUNT);
     List<SortKey> order = new ArrayList<>();
     if (isFirst) {
@@ -151,7 +151,7 @@ final class CorrelatedSubquery {
           new ItemAggregate(
               aggregate.function(),
               aggregate.distinct(),
-              getOnlyVariable("an aggregate"),
+              getOnlyVariable(),
               aggregate.argument(),
               condition,
               aggregate.slot().type()));
@@ -162,23 +162,23 @@ final class CorrelatedSubquery {
     return Expressions.replace(expression, definitions);
   }
 
-  private Variable getOnlyVariable(String subject) {
+  private Variable getOnlyVariable() {
     if (from.getJoins().size() != 1 || from.getJoins().getFirst().outer()) {
-      throw createError(subject + ", except from exactly one collection,");
+      throw requireSubplan();
     }
     return from.getJoins().getFirst().variable();
   }
 
-  private void checkLimit(long maxLimit, String construct) {
+  private void checkLimit(long maxLimit) {
     if (!output.limit().equals(QueryBlock.NO_ROW_COUNT)
         && !(output.limit() instanceof Literal(Long limit, DataType _)
             && limit >= 1
             && limit <= maxLimit)) {
-      throw createError(construct);
+      throw requireSubplan();
     }
   }
 
-  private SqlException createError(String construct) {
-    return SqlException.createUnsupported(select, construct + " in a correlated subquery");
+  private RuntimeException requireSubplan() {
+    return scope.getContext().requireSubplan(select);
   }
 }

@@ -7,9 +7,12 @@ import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.DocumentGrouping;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.OutputColumn;
+import io.docfed.planner.logical.PlanNode;
 import io.docfed.planner.logical.QueryBlock;
+import io.docfed.planner.logical.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -36,14 +39,14 @@ final class DerivedTables {
   /** The rows have equal lengths, and each column takes its values' common type. */
   QueryBlock createValues(List<List<Expression>> rows) {
     List<Parameter> slots = new ArrayList<>();
-    List<OutputColumn> columns = new ArrayList<>();
+    List<String> names = new ArrayList<>();
     AnalysisContext.checkColumnCount(rows.getFirst().size(), node);
     for (int i = 0; i < rows.getFirst().size(); i++) {
       int index = i;
       List<Expression> values = rows.stream().map(row -> row.get(index)).toList();
       DataType common = TypeRules.getCommonType(values, "VALUES", node);
       slots.add(context.allocateSlot(TypeRules.constrainType(common, values)));
-      columns.add(new OutputColumn.Scalar("column" + slots.size(), slots.getLast()));
+      names.add("column" + slots.size());
     }
     List<List<Expression>> converted =
         rows.stream()
@@ -59,7 +62,19 @@ final class DerivedTables {
                                     node))
                         .toList())
             .toList();
-    return createBlock(converted, List.of(), slots, null, QueryBlock.Output.of(columns, false));
+    for (List<Expression> row : converted) {
+      context.getOperatorCalls().checkAbsent(row);
+    }
+    return createBlock(new PlanNode.Values<>(converted, List.copyOf(slots)), names);
+  }
+
+  /** Returns the operator's rows, with a name for each of its slots. */
+  QueryBlock createBlock(PlanNode<QueryBlock> root, List<String> names) {
+    List<OutputColumn> columns =
+        IntStream.range(0, names.size())
+            .<OutputColumn>mapToObj(i -> new OutputColumn.Scalar(names.get(i), root.slots().get(i)))
+            .toList();
+    return createBlock(root, null, QueryBlock.Output.of(columns, false));
   }
 
   /** Converts the columns of each position to their common type, and to the first block's name. */
@@ -68,7 +83,7 @@ final class DerivedTables {
     if (blocks.stream().anyMatch(block -> block.getColumns().size() != first.size())) {
       throw SqlException.createInvalid(
           node,
-          "each query of a UNION must have as many columns, but they have "
+          "each query of a set operation must have as many columns, but they have "
               + blocks.stream().map(block -> block.getColumns().size()).toList());
     }
     List<List<OutputColumn>> positions =
@@ -91,14 +106,54 @@ final class DerivedTables {
    */
   QueryBlock mergeWithoutCounts(List<QueryBlock> blocks) {
     List<QueryBlock> inlined = blocks.stream().map(DocumentGrouping::inlineIfCheaper).toList();
+    return selectSameValues(inlined)
+        ? selectDocuments(
+            inlined.getFirst(),
+            Expressions.or(inlined.stream().map(QueryBlock::buildFilter).toList()))
+        : concatenate(blocks);
+  }
+
+  /** Returns INTERSECT or EXCEPT. That of two sets of documents is one search. */
+  QueryBlock intersectOrSubtract(
+      List<QueryBlock> operands, boolean isIntersection, boolean keepsDuplicates) {
+    List<QueryBlock> inlined = operands.stream().map(DocumentGrouping::inlineIfCheaper).toList();
     QueryBlock first = inlined.getFirst();
-    // Different blocks have different variables, so equal columns read no joined item.
-    if (!inlined.stream()
-        .allMatch(
-            block -> block.isPerDocument() && block.getColumns().equals(first.getColumns()))) {
-      return concatenate(blocks);
+    if (!keepsDuplicates
+        && selectSameValues(inlined)
+        && first.getColumns().stream().anyMatch(first::isIdentity)) {
+      Expression second = inlined.getLast().buildFilter();
+      return selectDocuments(
+          first,
+          Expressions.and(
+              first.buildFilter(),
+              isIntersection ? second : Expressions.not(Expressions.isTrue(second))));
     }
-    Expression filter = Expressions.or(inlined.stream().map(QueryBlock::buildFilter).toList());
+    QueryBlock block =
+        combine(
+            operands,
+            (inputs, slots) ->
+                new PlanNode.SetOperation<>(
+                    isIntersection, keepsDuplicates, inputs.getFirst(), inputs.getLast(), slots));
+    return block.identity() == null
+        ? block
+        : block.withOutput(
+            new QueryBlock.Output(
+                block.getColumns(),
+                block.output().isDocument(),
+                List.of(SortKey.of(block.identity(), true)),
+                QueryBlock.NO_ROW_COUNT,
+                QueryBlock.NO_ROW_COUNT));
+  }
+
+  /** Different blocks have different variables, so equal columns read no joined item. */
+  private static boolean selectSameValues(List<QueryBlock> blocks) {
+    return blocks.stream()
+        .allMatch(
+            block ->
+                block.isPerDocument() && block.getColumns().equals(blocks.getFirst().getColumns()));
+  }
+
+  private static QueryBlock selectDocuments(QueryBlock first, Expression filter) {
     return new QueryBlock(
         new QueryBlock.Source(null, List.of(), filter),
         List.of(),
@@ -108,6 +163,21 @@ final class DerivedTables {
 
   /** Returns the rows of the blocks, concatenated. Their columns must have equal types. */
   QueryBlock concatenate(List<QueryBlock> blocks) {
+    return combine(blocks, PlanNode.Append::new);
+  }
+
+  /** Returns a leaf with the block's scalar columns. */
+  PlanNode<QueryBlock> createLeaf(QueryBlock block) {
+    return new PlanNode.Query<>(
+        block.withColumns(
+            block.getColumns().stream().filter(OutputColumn.Scalar.class::isInstance).toList(),
+            false),
+        context.allocateSlots(block.listValues()));
+  }
+
+  private QueryBlock combine(
+      List<QueryBlock> blocks,
+      BiFunction<List<PlanNode<QueryBlock>>, List<Parameter>, PlanNode<QueryBlock>> operator) {
     List<Parameter> slots = new ArrayList<>();
     List<OutputColumn> columns = new ArrayList<>();
     Expression identity = null;
@@ -125,20 +195,8 @@ final class DerivedTables {
       }
     }
     // The collections are fetched last, by the identity.
-    List<QueryBlock> branches =
-        blocks.stream()
-            .map(
-                block ->
-                    block.withColumns(
-                        block.getColumns().stream()
-                            .filter(OutputColumn.Scalar.class::isInstance)
-                            .toList(),
-                        false))
-            .toList();
     return createBlock(
-        List.of(),
-        branches,
-        slots,
+        operator.apply(blocks.stream().map(this::createLeaf).toList(), List.copyOf(slots)),
         identity,
         QueryBlock.Output.of(columns, blocks.getFirst().output().isDocument()));
   }
@@ -149,7 +207,8 @@ final class DerivedTables {
         OutputColumn.listValues(columns).stream().map(DerivedTables::untypeText).toList();
     if (values.size() < columns.size()) {
       if (!columns.stream().allMatch(first::equals)) {
-        throw SqlException.createUnsupported(node, "a UNION of a collection with another column");
+        throw SqlException.createUnsupported(
+            node, "a set operation of a collection with another column");
       }
       return columns;
     }
@@ -188,20 +247,15 @@ final class DerivedTables {
   }
 
   /** A select list makes NULL and string literals VARCHAR, but in a UNION they adapt. */
-  private static Expression untypeText(Expression value) {
+  static Expression untypeText(Expression value) {
     return value instanceof Literal literal && literal.type().isText()
         ? new Literal(literal.value(), TypeRules.UNTYPED)
         : value;
   }
 
   private QueryBlock createBlock(
-      List<List<Expression>> rows,
-      List<QueryBlock> branches,
-      List<Parameter> slots,
-      @Nullable Expression identity,
-      QueryBlock.Output output) {
-    QueryBlock.Input input =
-        new QueryBlock.Input(rows, branches, slots, context.allocateSlot(DataType.BIGINT));
+      PlanNode<QueryBlock> root, @Nullable Expression identity, QueryBlock.Output output) {
+    QueryBlock.Input input = new QueryBlock.Input(root, context.allocateSlot(DataType.BIGINT));
     return new QueryBlock(
         new QueryBlock.Source(input, List.of(), Expression.TRUE), List.of(), identity, output);
   }

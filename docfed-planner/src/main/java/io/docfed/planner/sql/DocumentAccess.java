@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** The documents and fields that an access policy permits. Immutable. */
@@ -150,10 +151,15 @@ public final class DocumentAccess {
     return restrictsRows() ? SecurityBarrier.restrict(filter, rowFilter) : filter;
   }
 
+  static SqlException createRowFilterError(ParserRuleContext node) {
+    return SqlException.createInvalid(
+        node, "a row filter may read only the identity and header fields");
+  }
+
   private static Expression analyzeRowFilter(Schema schema, String text) {
     ExpressionContext node =
         StatementParser.parse(text, SqlParser::standaloneExpression).expression();
-    AnalysisContext context = new AnalysisContext(createUnrestricted(schema), List.of(), true);
+    AnalysisContext context = new AnalysisContext(createUnrestricted(schema), List.of(), null);
     Scope scope = new Scope(context).createChild();
     scope.add(Relation.createStored(schema.name(), null, context.getAccess()), node);
     Expression filter = new ExpressionAnalyzer(scope, null).analyzeCondition(node);
@@ -161,8 +167,7 @@ public final class DocumentAccess {
         filter,
         part ->
             part instanceof Parameter || part instanceof Exists || part instanceof ItemAggregate)) {
-      throw SqlException.createInvalid(
-          node, "a row filter may read only the identity and header fields");
+      throw createRowFilterError(node);
     }
     return Simplifier.simplifyFilter(filter);
   }

@@ -31,6 +31,7 @@ import io.docfed.planner.sql.grammar.SqlParser.PredicateContext;
 import io.docfed.planner.sql.grammar.SqlParser.QuantifiedMatchContext;
 import io.docfed.planner.sql.grammar.SqlParser.ScalarSubqueryContext;
 import io.docfed.planner.sql.grammar.SqlParser.SignContext;
+import io.docfed.planner.sql.grammar.SqlParser.SubscriptContext;
 import io.docfed.planner.sql.grammar.SqlParser.TestContext;
 import io.docfed.planner.sql.grammar.SqlParser.TypedLiteralContext;
 import io.docfed.planner.sql.grammar.SqlParser.WhenContext;
@@ -118,8 +119,9 @@ final class ExpressionAnalyzer {
                               analyze(text), DataType.VARCHAR, "each argument of position", text))
                   .toList(),
               DataType.INTEGER);
-      case ArrayContext array ->
-          throw SqlException.createUnsupported(array, "an array outside ANY and ALL");
+      case ArrayContext array -> new ArrayAnalyzer(this, array).analyzeConstructor(array);
+      case SubscriptContext subscript ->
+          new ArrayAnalyzer(this, subscript).analyzeSubscript(subscript);
       case ParenthesizedContext row ->
           throw SqlException.createUnsupported(
               row, "row constructors, except in comparisons and IN");

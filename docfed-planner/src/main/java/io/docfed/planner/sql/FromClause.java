@@ -1,19 +1,16 @@
 package io.docfed.planner.sql;
 
-import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.expression.Variable;
-import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.ItemJoin;
-import io.docfed.planner.logical.OutputColumn;
+import io.docfed.planner.logical.PlanNode;
 import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.logical.Simplifier;
 import io.docfed.planner.logical.SortKey;
 import io.docfed.planner.sql.grammar.SqlParser.ComparisonContext;
 import io.docfed.planner.sql.grammar.SqlParser.ConjunctionContext;
-import io.docfed.planner.sql.grammar.SqlParser.IdentifierContext;
 import io.docfed.planner.sql.grammar.SqlParser.JoinContext;
 import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
 import java.util.ArrayList;
@@ -29,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * The FROM and WHERE clauses of one SELECT.
  *
  * <p>Stored tables, and derived tables whose rows lie within one document, are joined within each
- * document. Any other derived table must be the only table, and the SELECT then continues its
- * pipeline.
+ * document. If any other derived table is the only table, the SELECT continues its pipeline. All
+ * other clauses are the work of {@link JoinTreeAnalyzer}.
  */
 final class FromClause {
   private final Scope scope;
@@ -42,25 +39,18 @@ final class FromClause {
   private final Map<Relation, FromTable> valuesTables = new LinkedHashMap<>();
   private final List<Expression> outerConditions = new ArrayList<>();
   private @Nullable QueryBlock pipeline;
+  private boolean isJoinTree;
   private List<SortKey> order = List.of();
   private List<AnalysisContext.ParameterUse> whereParameterUses = List.of();
 
   /** With isProjection, the SELECT returns one row for each row of its only table, in order. */
   FromClause(Scope scope, SelectContext select, boolean isProjection) {
     this(scope, select);
-    FromTable.Resolver resolver = new FromTable.Resolver(scope);
-    if (select.table() != null) {
-      addTable(
-          select.join().isEmpty()
-              ? resolver.resolveOnlyTable(select.table(), isProjection)
-              : resolver.resolve(select.table()),
-          null);
-    }
-    for (JoinContext join : select.join()) {
-      if (join.JOIN() == null) {
-        scope.startJoinTree();
-      }
-      addTable(resolver.resolve(join.table()), join);
+    isJoinTree = JoinTreeAnalyzer.isRequired(context, select);
+    if (isJoinTree) {
+      pipeline = new JoinTreeAnalyzer(scope).analyze(select);
+    } else {
+      addTables(select, isProjection);
     }
     if (select.where != null) {
       int useCount = context.getParameterUseCount();
@@ -70,7 +60,9 @@ final class FromClause {
     }
     valuesTables.forEach(this::resolveValues);
     countOuterJoinCopies();
-    scope.setInputOrder(pipeline != null ? pipeline.output().sortKeys() : order);
+    if (!isJoinTree) {
+      scope.setInputOrder(pipeline != null ? pipeline.output().sortKeys() : order);
+    }
   }
 
   /** Reads the rows of an analyzed query. */
@@ -84,7 +76,7 @@ final class FromClause {
     this.scope = scope;
     this.context = scope.getContext();
     this.node = node;
-    this.links = new TableLinks(context.getSchema());
+    this.links = new TableLinks(context);
   }
 
   /** Returns the uses in WHERE, which PostgreSQL analyzes after the select list. */
@@ -105,6 +97,10 @@ final class FromClause {
     return pipeline != null;
   }
 
+  boolean isJoinTree() {
+    return isJoinTree;
+  }
+
   Expression getCondition() {
     return Expressions.and(conditions);
   }
@@ -123,28 +119,44 @@ final class FromClause {
             List.of(), false, order, QueryBlock.NO_ROW_COUNT, QueryBlock.NO_ROW_COUNT));
   }
 
+  private void addTables(SelectContext select, boolean isProjection) {
+    FromTable.Resolver resolver = new FromTable.Resolver(scope);
+    if (select.table() != null) {
+      addTable(
+          select.join().isEmpty()
+              ? resolver.resolveOnlyTable(select.table(), isProjection)
+              : resolver.resolve(select.table()),
+          null);
+    }
+    for (JoinContext join : select.join()) {
+      if (join.JOIN() == null) {
+        scope.startJoinTree();
+      }
+      addTable(resolver.resolve(join.table()), join);
+    }
+  }
+
   private void addTable(FromTable table, @Nullable JoinContext join) {
     Relation relation = table.relation();
     QueryBlock block = table.block();
     boolean isOuter = join != null && join.LEFT() != null;
     if (isOuter && links.isEmpty()) {
-      throw SqlException.createUnsupported(
-          table.node(), "LEFT JOIN after only constants or VALUES");
+      throw context.requireJoinOperators(table.node());
     }
     List<Relation> linked = new ArrayList<>();
     List<Expression> joinConditions = new ArrayList<>();
     Relation parent = table.pathParent();
-    if (parent != null) {
+    if (parent != null
+        && !(parent.findIdentity() instanceof Identity && scope.sharesDocument(parent))) {
+      joinConditions.add(
+          table.comparePathParent(scope, Objects.requireNonNull(relation.findIdentity())));
+    } else if (parent != null) {
       linked.add(parent);
       Expression presence = scope.substitute(parent.getPresence());
       joinConditions.add(presence);
       context.countCopies(presence, 1, table.node());
     }
-    List<IdentifierContext> usingNames =
-        join == null || join.columnNames() == null ? List.of() : join.columnNames().identifier();
-    List<Scope.Reference> usingColumns =
-        scope.analyzeJoinCondition(
-            () -> usingNames.stream().map(name -> scope.resolveLocal(null, name)).toList());
+    UsingClause using = new UsingClause(scope, join);
     if (table.kind() != FromTable.Kind.CONSTANT) {
       // Only a join with single rows keeps a table's order.
       boolean isFirst = links.isEmpty() && valuesTables.isEmpty();
@@ -160,20 +172,7 @@ final class FromClause {
       case PIPELINE -> pipeline = block;
       case CONSTANT -> {}
     }
-    List<Scope.Reference> sides = new ArrayList<>(usingColumns);
-    List<Scope.Reference> merged = new ArrayList<>();
-    for (int i = 0; i < usingNames.size(); i++) {
-      IdentifierContext name = usingNames.get(i);
-      Scope.Reference right = scope.resolveLocal(relation, name);
-      if (sides.contains(right)) {
-        throw SqlException.createInvalid(
-            SqlState.DUPLICATE_COLUMN, name, "USING names " + name.getText() + " twice");
-      }
-      joinConditions.add(analyzeUsing(usingColumns.get(i), right, name, linked));
-      sides.add(right);
-      merged.add(mergeColumn(usingColumns.get(i), right, isOuter, name));
-    }
-    scope.mergeColumns(sides, merged);
+    joinConditions.addAll(using.mergeColumns(relation, linked::add));
     if (join != null && join.expression() != null) {
       joinConditions.add(
           scope.analyzeJoinCondition(
@@ -205,39 +204,11 @@ final class FromClause {
     }
   }
 
-  private Expression analyzeUsing(
-      Scope.Reference left, Scope.Reference right, IdentifierContext name, List<Relation> linked) {
-    if (left.isIdentity() && right.isIdentity()) {
-      linked.add(left.relation());
-    }
-    return new PredicateAnalyzer(new ExpressionAnalyzer(scope, null))
-        .compare("=", scope.toExpression(left, name), scope.toExpression(right, name), name);
-  }
-
-  /** Returns a side that has the common type and scale of both, or else the converted left one. */
-  private Scope.Reference mergeColumn(
-      Scope.Reference left, Scope.Reference right, boolean isOuter, IdentifierContext name) {
-    Expression leftValue = ((OutputColumn.Scalar) left.column()).value();
-    Expression rightValue = ((OutputColumn.Scalar) right.column()).value();
-    DataType type = TypeRules.getCommonType(List.of(leftValue, rightValue), "USING", name);
-    if (leftValue.type().equals(type) || leftValue.type().equals(rightValue.type())) {
-      return left;
-    }
-    if (!isOuter && rightValue.type().equals(type)) {
-      return right;
-    }
-    return TypeRules.unconstrain(leftValue.type()).equals(type)
-        ? left
-        : new Scope.Reference(
-            left.relation(),
-            new OutputColumn.Scalar(
-                left.column().name(), new TypeRules(context).cast(leftValue, type, name)));
-  }
-
   private void addOuterJoin(FromTable table, List<ItemJoin> tableJoins, Expression condition) {
-    if (tableJoins.size() > 1 || tableJoins.stream().anyMatch(ItemJoin::outer)) {
-      throw SqlException.createUnsupported(
-          table.node(), "LEFT JOIN of a derived table that has a LEFT JOIN or two collections");
+    if (tableJoins.size() > 1
+        || tableJoins.stream().anyMatch(ItemJoin::outer)
+        || Expressions.hasOperatorResult(condition)) {
+      throw context.requireJoinOperators(table.node());
     }
     Variable variable = tableJoins.isEmpty() ? null : tableJoins.getFirst().variable();
     context.countOuterJoin(table.node());
@@ -259,13 +230,13 @@ final class FromClause {
     }
     ValuesJoin join =
         new ValuesJoin(
-            Objects.requireNonNull(table.block().source().input()),
+            (PlanNode.Values<QueryBlock>)
+                Objects.requireNonNull(table.block().source().input()).root(),
             relation.isPadded() ? relation.getPresence() : getCondition(),
             table.node());
     if (valuesTables.size() > 1
         || (join.isKeyedByItem() && outerConditions.stream().anyMatch(join::isReadBy))) {
-      throw SqlException.createUnsupported(
-          table.node(), "a join with two VALUES lists, or a LEFT JOIN on one that an item selects");
+      throw context.requireJoinOperators(table.node());
     }
     scope.addReplacements(join.getReplacements(context));
     conditions.replaceAll(scope::substitute);

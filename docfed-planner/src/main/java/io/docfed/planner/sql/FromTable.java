@@ -13,6 +13,8 @@ import io.docfed.planner.logical.DocumentGrouping;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.ItemJoin;
 import io.docfed.planner.logical.OutputColumn;
+import io.docfed.planner.logical.PlanNode;
+import io.docfed.planner.logical.Predicates;
 import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.sql.grammar.SqlParser.IdentifierContext;
 import io.docfed.planner.sql.grammar.SqlParser.TableContext;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -43,15 +46,25 @@ record FromTable(
     /** One row, whose values are the same throughout the statement. */
     CONSTANT,
     VALUES,
-    /** The rows are the output of another query's pipeline, and join with nothing. */
+    /** The rows are the output of another query's pipeline, which only an operator can join. */
     PIPELINE
+  }
+
+  /**
+   * Returns the condition that the table's identity is that of the document where its path starts.
+   */
+  Expression comparePathParent(Scope scope, Expression identity) {
+    Relation parent = Objects.requireNonNull(pathParent);
+    OutputColumn.Scalar column =
+        new OutputColumn.Scalar("", Objects.requireNonNull(parent.findIdentity()));
+    return Predicates.create("=", identity, scope.readValue(parent, parent.getValue(column)));
   }
 
   /** Resolves the tables of one scope. */
   record Resolver(Scope scope) {
     /** Resolves a table that is joined with others. */
     FromTable resolve(TableContext table) {
-      QueryBlock derived = analyzeDerived(table);
+      QueryBlock derived = analyzeDerived(table, scope.getParent());
       if (derived == null) {
         return resolveStored(table);
       }
@@ -59,11 +72,8 @@ record FromTable(
       if (result != null) {
         return result;
       }
-      if (!derived.isOneAggregatedRow()) {
-        throw SqlException.createUnsupported(
-            table,
-            "a join with a derived table that has LIMIT, UNION or groups of several documents;"
-                + " use IN (subquery)");
+      if (!derived.isOneAggregatedRow() || scope.getContext().readsEnclosingRow(derived)) {
+        throw scope.getContext().requireJoinOperators(table);
       }
       Iterator<Parameter> slots =
           scope.getContext().addSubquery(UncorrelatedSubquery.Kind.ROW, derived).iterator();
@@ -71,9 +81,20 @@ record FromTable(
       return create(Kind.CONSTANT, getAlias(table), derived.withColumns(columns, false), table);
     }
 
+    /**
+     * Resolves an input of a join operator. A derived table sees the names of the enclosing scope.
+     */
+    FromTable resolveOperand(TableContext table, Scope enclosing) {
+      QueryBlock derived = analyzeDerived(table, enclosing);
+      return derived == null
+          ? resolveStored(table)
+          : create(
+              Kind.PIPELINE, getAlias(table), DocumentGrouping.inlineIfCheaper(derived), table);
+    }
+
     /** See {@link FromClause} for isProjection. */
     FromTable resolveOnlyTable(TableContext table, boolean isProjection) {
-      QueryBlock derived = analyzeDerived(table);
+      QueryBlock derived = analyzeDerived(table, scope.getParent());
       return derived == null
           ? resolveStored(table)
           : resolveOnlyBlock(getAlias(table), derived, isProjection, table);
@@ -100,18 +121,18 @@ record FromTable(
       }
       QueryBlock.Input input = block.source().input();
       if (input == null
-          || !input.branches().isEmpty()
+          || !(input.root() instanceof PlanNode.Values<QueryBlock> list)
           || !block.groupings().isEmpty()
           || block.hasLimit()
           || !block.source().condition().equals(Expression.TRUE)) {
         return null;
       }
-      if (input.rows().size() > 1) {
+      if (list.rows().size() > 1) {
         return create(Kind.VALUES, alias, block, node);
       }
       Map<Expression, Expression> values = new HashMap<>();
-      for (int i = 0; i < input.slots().size(); i++) {
-        values.put(input.slots().get(i), input.rows().getFirst().get(i));
+      for (int i = 0; i < list.slots().size(); i++) {
+        values.put(list.slots().get(i), list.rows().getFirst().get(i));
       }
       List<OutputColumn> columns =
           OutputColumn.mapValues(block.getColumns(), value -> Expressions.replace(value, values));
@@ -122,17 +143,28 @@ record FromTable(
         Kind kind, String alias, QueryBlock block, ParserRuleContext node) {
       block.listValues().forEach(value -> AnalysisContext.checkDepth(value, node));
       Relation relation =
-          new Relation(alias, block.getColumns(), Set.of(), block.output().isDocument());
+          new Relation(
+              alias, block.getColumns(), Set.of(), block.output().isDocument(), block.identity());
       return new FromTable(kind, relation, block, null, node);
     }
 
     /** Returns null for a stored table. */
-    private @Nullable QueryBlock analyzeDerived(TableContext table) {
+    private @Nullable QueryBlock analyzeDerived(TableContext table, Scope enclosing) {
       scope.getContext().countTable(table);
+      if (table.functionName() != null) {
+        Syntax.checkCatalogSchema(table.qualifier());
+        QueryBlock rows =
+            TableFunctionAnalyzer.analyze(
+                enclosing, Syntax.getName(table.functionName()), table.row().expression(), table);
+        return QueryAnalyzer.renameColumns(
+            rows.withColumns(
+                List.of(new OutputColumn.Scalar(getAlias(table), rows.listValues().getFirst())),
+                false),
+            table.columnNames());
+      }
       QueryBlock block =
           table.query() != null
-              ? QueryAnalyzer.analyzeUncorrelated(
-                  scope.getParent(), QuerySyntax.of(table.query()), false)
+              ? QueryAnalyzer.analyzeUncorrelated(enclosing, QuerySyntax.of(table.query()), false)
               : table.qualifier() == null
                   ? scope.findCommonTable(Syntax.getName(table.name))
                   : null;
@@ -164,7 +196,10 @@ record FromTable(
     }
 
     private static String getAlias(TableContext table) {
-      IdentifierContext name = table.alias != null ? table.alias : table.name;
+      ParserRuleContext name =
+          table.alias != null
+              ? table.alias
+              : table.name != null ? table.name : table.functionName();
       return name == null
           ? "subquery at " + table.getStart().getStartIndex()
           : Syntax.getName(name);
@@ -189,8 +224,7 @@ record FromTable(
       if (parent.isHidden(name)) {
         throw Scope.createForbiddenError(node, name);
       }
-      if (parent.getColumns().stream()
-          .noneMatch(column -> new Scope.Reference(parent, column).isIdentity())) {
+      if (parent.findIdentity() == null) {
         throw SqlException.createUnsupported(
             node, "a path from a derived table whose rows are not plain documents");
       }

@@ -6,6 +6,7 @@ import static io.docfed.model.schema.DataType.NUMERIC;
 import static io.docfed.model.schema.DataType.VARCHAR;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.docfed.model.SqlState;
 import io.docfed.model.Suggestions;
 import io.docfed.model.expression.Expression;
@@ -15,6 +16,7 @@ import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.Predicates;
 import io.docfed.planner.sql.grammar.SqlParser;
 import io.docfed.planner.sql.grammar.SqlParser.CallContext;
 import io.docfed.planner.sql.grammar.SqlParser.LiteralContext;
@@ -49,6 +51,21 @@ final class FunctionAnalyzer {
           .put("concat", arguments -> analyzeConcatenation(arguments, false))
           .put("concat_ws", arguments -> analyzeConcatenation(arguments, true))
           .put("regexp_like", FunctionAnalyzer::analyzeRegexMatch)
+          .put("regexp_replace", FunctionAnalyzer::analyzeRegexReplacement)
+          .put("lpad", declare(ScalarFunction.LPAD, VARCHAR, 2, VARCHAR, INTEGER, VARCHAR))
+          .put("rpad", declare(ScalarFunction.RPAD, VARCHAR, 2, VARCHAR, INTEGER, VARCHAR))
+          .put("initcap", declare(ScalarFunction.INITCAP, VARCHAR, 1, VARCHAR))
+          .put(
+              "translate", declare(ScalarFunction.TRANSLATE, VARCHAR, 3, VARCHAR, VARCHAR, VARCHAR))
+          .put("md5", declare(ScalarFunction.MD5, VARCHAR, 1, VARCHAR))
+          .put("starts_with", FunctionAnalyzer::analyzePrefixTest)
+          .put(
+              "make_date",
+              declare(ScalarFunction.MAKE_DATE, DataType.DATE, 3, INTEGER, INTEGER, INTEGER))
+          .put("ln", arguments -> analyzeInexact(arguments, ScalarFunction.LN, 1))
+          .put("sign", arguments -> analyzeInexact(arguments, ScalarFunction.SIGN, 1))
+          .put("width_bucket", FunctionAnalyzer::analyzeWidthBucket)
+          .putAll(ArrayAnalyzer.FUNCTIONS)
           .put("abs", FunctionAnalyzer::analyzeAbsoluteValue)
           .put("floor", arguments -> analyzeRounding(arguments, ScalarFunction.FLOOR, 1))
           .put("ceil", arguments -> analyzeRounding(arguments, ScalarFunction.CEIL, 1))
@@ -63,13 +80,20 @@ final class FunctionAnalyzer {
           .put("greatest", arguments -> analyzeVariadic(arguments, ScalarFunction.GREATEST))
           .put("least", arguments -> analyzeVariadic(arguments, ScalarFunction.LEAST))
           .put("nullif", FunctionAnalyzer::analyzeNullIf)
+          .put("random", FunctionAnalyzer::analyzeRandom)
+          .put("grouping", GroupingSets::analyzeTest)
+          .putAll(Maps.asMap(TableFunctionAnalyzer.NAMES, _ -> TableFunctionAnalyzer::analyzeCall))
           .putAll(TimeFunctionAnalyzer.FUNCTIONS)
           .buildOrThrow();
 
   private FunctionAnalyzer() {}
 
   static List<String> listNames() {
-    return Stream.concat(FUNCTIONS.keySet().stream(), AggregateAnalyzer.FUNCTIONS.keySet().stream())
+    return Stream.of(
+            FUNCTIONS.keySet(),
+            AggregateAnalyzer.FUNCTIONS.keySet(),
+            WindowAnalyzer.FUNCTIONS.keySet())
+        .flatMap(Set::stream)
         .toList();
   }
 
@@ -78,7 +102,8 @@ final class FunctionAnalyzer {
     String name = arguments.getName();
     Syntax.checkCatalogSchema(call.qualifier());
     Function<CallArguments, Expression> function = FUNCTIONS.get(name);
-    if (function == null && !AggregateAnalyzer.FUNCTIONS.containsKey(name)) {
+    boolean isWindowFunction = WindowAnalyzer.FUNCTIONS.containsKey(name);
+    if (function == null && !isWindowFunction && !AggregateAnalyzer.FUNCTIONS.containsKey(name)) {
       throw SqlException.createUnsupported(
           call,
           name.equals("row")
@@ -93,19 +118,44 @@ final class FunctionAnalyzer {
         || (call.arguments() != null && call.arguments().side != null && !name.equals("trim"))) {
       throw SqlException.createUnsupported(call, "FROM or FOR among the arguments of " + name);
     }
-    if (function == null) {
-      return new AggregateAnalyzer(analyzer, call).analyze();
+    if (function == null && !isWindowFunction) {
+      return call.OVER() == null
+          ? new AggregateAnalyzer(analyzer, call).analyze()
+          : new WindowAnalyzer(arguments).analyze();
     }
     if (arguments.hasToken(SqlParser.DISTINCT)
         || arguments.hasToken(SqlParser.ORDER)
         || call.filter != null
-        || call.star != null) {
+        || call.star != null
+        || call.WITHIN() != null) {
       throw SqlException.createInvalid(
           SqlState.WRONG_OBJECT_TYPE,
           call,
           "*, DISTINCT, ORDER BY and FILTER need an aggregate, which " + name + " is not");
     }
-    return function.apply(arguments);
+    if (isWindowFunction != (call.OVER() != null)) {
+      throw SqlException.createInvalid(
+          SqlState.WRONG_OBJECT_TYPE,
+          call,
+          name
+              + (isWindowFunction
+                  ? " needs OVER"
+                  : " is not a window function, and takes no OVER"));
+    }
+    return function == null ? new WindowAnalyzer(arguments).analyze() : function.apply(arguments);
+  }
+
+  private static Expression analyzeRandom(CallArguments arguments) {
+    arguments.checkCount(0, 0);
+    Scope scope = arguments.analyzer().getScope();
+    return scope
+        .getContext()
+        .getOperatorCalls()
+        .createCall(
+            new OperatorCalls.RandomNumber(arguments.call().getStart().getTokenIndex()),
+            scope.listRunSlots(),
+            DataType.DOUBLE,
+            arguments.call());
   }
 
   /** Declares a function whose first requiredCount parameters are required. */
@@ -177,6 +227,46 @@ final class FunctionAnalyzer {
             arguments.analyze(0),
             arguments.analyze(1),
             arguments.call());
+  }
+
+  private static Expression analyzeRegexReplacement(CallArguments arguments) {
+    arguments.checkCount(3, 4);
+    List<Expression> operands =
+        IntStream.range(0, 4)
+            .mapToObj(
+                i ->
+                    i < arguments.size() ? arguments.convert(i, VARCHAR) : new Literal("", VARCHAR))
+            .toList();
+    return new Call(ScalarFunction.REGEXP_REPLACE, operands, VARCHAR);
+  }
+
+  /** Compares a prefix, which the sources can filter by. */
+  private static Expression analyzePrefixTest(CallArguments arguments) {
+    arguments.checkCount(2, 2);
+    Expression text = arguments.convert(0, VARCHAR);
+    Expression prefix = arguments.convert(1, VARCHAR);
+    arguments.analyzer().getScope().getContext().countCopies(prefix, 1, arguments.call());
+    return Predicates.create(
+        "=",
+        new Call(
+            ScalarFunction.LEFT,
+            List.of(text, new Call(ScalarFunction.LENGTH, List.of(prefix), INTEGER)),
+            VARCHAR),
+        prefix);
+  }
+
+  private static Expression analyzeWidthBucket(CallArguments arguments) {
+    arguments.checkCount(4, 4);
+    List<Expression> operands =
+        new ArrayList<>(
+            new OperatorAnalyzer(arguments.analyzer())
+                .createInexactCall(
+                    ScalarFunction.WIDTH_BUCKET,
+                    IntStream.range(0, 3).mapToObj(arguments::analyze).toList(),
+                    arguments.call())
+                .children());
+    operands.add(arguments.convert(3, INTEGER));
+    return new Call(ScalarFunction.WIDTH_BUCKET, List.copyOf(operands), INTEGER);
   }
 
   private static Expression analyzeAbsoluteValue(CallArguments arguments) {

@@ -25,6 +25,8 @@ final class GroupingBuilder {
   private final Map<Expression, Parameter> keys = new LinkedHashMap<>();
   private final Map<AggregateHandler.AggregateCall, Parameter> aggregates = new LinkedHashMap<>();
 
+  private boolean infersKeys = true;
+
   GroupingBuilder(AnalysisContext context) {
     this.context = context;
   }
@@ -36,6 +38,11 @@ final class GroupingBuilder {
 
   Parameter addAggregate(AggregateHandler.AggregateCall call) {
     return aggregates.computeIfAbsent(call, _ -> context.allocateSlot(call.type()));
+  }
+
+  /** With grouping sets, a key of one set determines nothing in the others. */
+  void stopInferringKeys() {
+    infersKeys = false;
   }
 
   boolean isEmpty() {
@@ -69,17 +76,26 @@ final class GroupingBuilder {
       return slot;
     }
     if (context.isRowSlot(expression) && !isAggregateSlot(expression)) {
-      throw SelectAnalyzer.createUngroupedError(node);
-    }
-    if (isInverseOfKey(expression)) {
+      List<Expression> primaryKey = context.findPrimaryKey(expression);
+      if (!infersKeys || primaryKey == null || !keys.keySet().containsAll(primaryKey)) {
+        throw SelectAnalyzer.createUngroupedError(node);
+      }
       return addKey(expression);
+    }
+    if (infersKeys && isInverseOfKey(expression)) {
+      return addKey(expression);
+    }
+    Parameter negation = infersKeys ? null : keys.get(new Not(expression));
+    if (negation != null) {
+      return new Not(negation);
     }
     if (!Expressions.readsDocument(expression)) {
       return restoreFlattenedKeys(expression).mapChildren(child -> rewrite(child, joins, node));
     }
     Expression ungrouped = Expressions.replace(expression, keys);
     boolean isDetermined =
-        keys.containsKey(new Identity(context.getSchema().identityType()))
+        infersKeys
+            && keys.containsKey(new Identity(context.getSchema().identityType()))
             && joins.stream()
                 .map(ItemJoin::variable)
                 .filter(variable -> Expressions.readsVariable(ungrouped, variable))

@@ -1,5 +1,6 @@
 package io.docfed.planner.sql;
 
+import com.google.common.base.Ascii;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
@@ -56,6 +57,9 @@ final class OperatorAnalyzer {
     if (!operator.equals("||")) {
       return createArithmetic(operator, left, right, node);
     }
+    if (ArrayAnalyzer.isArray(left) || ArrayAnalyzer.isArray(right)) {
+      return new ArrayAnalyzer(analyzer, node).concatenate(left, right);
+    }
     if (!left.type().isText() && !right.type().isText()) {
       throw createOperatorError(operator, left, right, node);
     }
@@ -66,15 +70,26 @@ final class OperatorAnalyzer {
         DataType.VARCHAR);
   }
 
-  /** Roots and powers are DECIMAL if that is their operands' common type, and otherwise DOUBLE. */
+  /**
+   * Roots, powers and the like are DECIMAL if that is their operands' common type, and otherwise
+   * DOUBLE.
+   */
   Expression createInexactCall(
       ScalarFunction function, List<Expression> operands, ParserRuleContext node) {
-    boolean isDecimal = TypeRules.getCommonType(operands, "a power", node).equals(DataType.NUMERIC);
+    boolean isDecimal =
+        TypeRules.getCommonType(operands, Ascii.toLowerCase(function.name()), node)
+            .equals(DataType.NUMERIC);
     DataType type = isDecimal ? DataType.NUMERIC : DataType.DOUBLE;
     return new Call(
         function,
         operands.stream()
-            .map(operand -> types.convert(operand, type, "each operand of a root or power", node))
+            .map(
+                operand ->
+                    types.convert(
+                        operand,
+                        type,
+                        "each operand of " + Ascii.toLowerCase(function.name()),
+                        node))
             .toList(),
         type);
   }

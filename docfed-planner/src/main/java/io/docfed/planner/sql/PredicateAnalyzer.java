@@ -206,6 +206,10 @@ final class PredicateAnalyzer {
     if (array instanceof LiteralContext literal && literal.NULL() != null) {
       return Expressions.createNull(DataType.BOOLEAN);
     }
+    if (typeNode == null && !(array instanceof ArrayContext || array instanceof LiteralContext)) {
+      return new ArrayAnalyzer(analyzer, node)
+          .testAnyElement(operator, operand, analyzer.analyze(array));
+    }
     List<Expression> elements = analyzeElements(array);
     List<List<Expression>> rows =
         (elementType == null ? unifyElements(elements, node) : elements)

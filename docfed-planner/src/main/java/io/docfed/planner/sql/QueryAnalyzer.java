@@ -8,14 +8,16 @@ import io.docfed.planner.sql.grammar.SqlParser.ColumnNamesContext;
 import io.docfed.planner.sql.grammar.SqlParser.QueryContext;
 import io.docfed.planner.sql.grammar.SqlParser.RowContext;
 import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
-import io.docfed.planner.sql.grammar.SqlParser.UnionContext;
 import io.docfed.planner.sql.grammar.SqlParser.ValuesContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
-/** Analyzes a query that reads nothing of an enclosing one: WITH, its terms, and their order. */
+/**
+ * Analyzes a query that is not evaluated within an enclosing query's document: WITH, its terms, and
+ * their order.
+ */
 final class QueryAnalyzer {
   private QueryAnalyzer() {}
 
@@ -29,7 +31,8 @@ final class QueryAnalyzer {
     if (select != null) {
       analyzer = SelectAnalyzer.create(scope, select, query.tail());
     } else {
-      QueryBlock terms = analyzeTerms(scope, query);
+      QueryBlock terms =
+          SetOperationAnalyzer.analyze(scope, query.first(), query.tail().setOperation());
       if (query.enclosesLimit() && !SelectAnalyzer.keepsOrder(query.tail())) {
         // PostgreSQL would apply the clause before the limit.
         throw SqlException.createUnsupported(
@@ -38,9 +41,8 @@ final class QueryAnalyzer {
       analyzer = SelectAnalyzer.wrap(scope, terms, query.tail(), query.first());
     }
     tables.checkUnusedTables();
-    if (boundary.getOuterReferenceCount() > 0) {
-      throw SqlException.createUnsupported(
-          query.first(), "a derived table, UNION or VALUES that reads the enclosing query");
+    if (boundary.getUncapturedReferenceCount() > 0) {
+      throw boundary.getContext().requireSubplan(query.first());
     }
     return analyzer.toBlock(isOutermost);
   }
@@ -84,31 +86,7 @@ final class QueryAnalyzer {
     return rows;
   }
 
-  /** A UNION without ALL removes the duplicates of all terms up to its own. */
-  private static QueryBlock analyzeTerms(Scope scope, QuerySyntax query) {
-    List<UnionContext> unions = query.tail().union();
-    List<QueryBlock> terms = new ArrayList<>(List.of(analyzeTerm(scope, query.first())));
-    int distinctCount = 0;
-    for (UnionContext union : unions) {
-      terms.add(analyzeTerm(scope, QuerySyntax.getContent(union.term())));
-      distinctCount = union.ALL() == null ? terms.size() : distinctCount;
-    }
-    if (unions.isEmpty()) {
-      return terms.getFirst();
-    }
-    UnionContext node = unions.getFirst();
-    DerivedTables derived = new DerivedTables(scope.getContext(), node);
-    if (distinctCount > 0) {
-      // Duplicates are removed before a later term's type can make distinct values equal.
-      List<QueryBlock> leading = terms.subList(0, distinctCount);
-      QueryBlock merged = derived.mergeWithoutCounts(derived.unifyColumns(leading));
-      leading.clear();
-      terms.addFirst(SelectAnalyzer.wrap(scope, merged, null, node).toDistinctBlock());
-    }
-    return terms.size() == 1 ? terms.getFirst() : derived.concatenate(derived.unifyColumns(terms));
-  }
-
-  private static QueryBlock analyzeTerm(Scope scope, ParserRuleContext term) {
+  static QueryBlock analyzeTerm(Scope scope, ParserRuleContext term) {
     scope.getContext().countTable(term);
     return switch (term) {
       case QueryContext query -> analyzeUncorrelated(scope, QuerySyntax.of(query), false);

@@ -31,7 +31,7 @@ record QuerySyntax(@Nullable WithContext with, ParserRuleContext first, QueryTai
 
   /** Returns whether the only term is a query in parentheses that ends in LIMIT or OFFSET. */
   boolean enclosesLimit() {
-    if (!(first instanceof QueryContext parenthesized) || !tail.union().isEmpty()) {
+    if (!(first instanceof QueryContext parenthesized) || !tail.setOperation().isEmpty()) {
       return false;
     }
     QuerySyntax inner = of(parenthesized);
@@ -40,6 +40,6 @@ record QuerySyntax(@Nullable WithContext with, ParserRuleContext first, QueryTai
 
   /** Returns the SELECT if the query is no more than that and its ORDER BY and LIMIT. */
   @Nullable SelectContext findOnlySelect() {
-    return first instanceof SelectContext select && tail.union().isEmpty() ? select : null;
+    return first instanceof SelectContext select && tail.setOperation().isEmpty() ? select : null;
   }
 }

@@ -5,6 +5,7 @@ import io.docfed.model.expression.Expression.HeaderField;
 import io.docfed.model.expression.Expression.Identity;
 import io.docfed.model.expression.Expression.IsNull;
 import io.docfed.model.expression.Expression.ItemField;
+import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.Variable;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
@@ -13,6 +14,7 @@ import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.OutputColumn;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +26,23 @@ final class Relation {
   private final Set<String> hiddenNames;
   private final boolean isDocument;
 
+  private final @Nullable Expression identity;
+  private boolean isPaddedByOperator;
   private Expression presence = Expression.TRUE;
   private @Nullable Variable paddedVariable;
 
-  /** The columns' values are as they are before an outer join pads this relation. */
-  Relation(String alias, List<OutputColumn> columns, Set<String> hiddenNames, boolean isDocument) {
+  /**
+   * The columns' values are as they are before an outer join pads this relation.
+   *
+   * @param identity that of each row's document, if it has one
+   */
+  Relation(
+      String alias,
+      List<OutputColumn> columns,
+      Set<String> hiddenNames,
+      boolean isDocument,
+      @Nullable Expression identity) {
+    this.identity = identity;
     this.alias = alias;
     this.columns = columns;
     this.hiddenNames = hiddenNames;
@@ -64,7 +78,32 @@ final class Relation {
       Field version = Schema.VERSION_FIELD;
       columns.add(new OutputColumn.Scalar(version.name(), new HeaderField(version)));
     }
-    return new Relation(alias, List.copyOf(columns), hiddenNames, variable == null);
+    return new Relation(
+        alias,
+        List.copyOf(columns),
+        hiddenNames,
+        variable == null,
+        new Identity(schema.identityType()));
+  }
+
+  /** Returns a relation with the same names, whose values are the slots of an operator. */
+  Relation withSlots(List<Parameter> slots, @Nullable Parameter identitySlot) {
+    Iterator<Parameter> remaining = slots.iterator();
+    return new Relation(
+        alias,
+        OutputColumn.mapValues(columns, _ -> remaining.next()),
+        hiddenNames,
+        isDocument,
+        identitySlot);
+  }
+
+  @Nullable Expression findIdentity() {
+    return identity;
+  }
+
+  /** Records that a join operator may set all slots to NULL. */
+  void markPaddedByOperator() {
+    isPaddedByOperator = true;
   }
 
   String getAlias() {
@@ -91,7 +130,7 @@ final class Relation {
   }
 
   boolean isPadded() {
-    return !presence.equals(Expression.TRUE);
+    return isPaddedByOperator || !presence.equals(Expression.TRUE);
   }
 
   /**

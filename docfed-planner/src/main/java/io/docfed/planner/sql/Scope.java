@@ -1,5 +1,6 @@
 package io.docfed.planner.sql;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.SqlState;
 import io.docfed.model.Suggestions;
@@ -12,6 +13,7 @@ import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.logical.SortKey;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.IdentifierContext;
+import io.docfed.planner.sql.grammar.SqlParser.NamedWindowContext;
 import io.docfed.planner.sql.grammar.SqlParser.QualifierContext;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class Scope {
   private final AnalysisContext context;
   private final @Nullable Scope parent;
+
+  /** Not null if this scope separates a subplan from the query that runs it. */
+  private final @Nullable Correlation correlation;
+
   private final List<Relation> relations = new ArrayList<>();
   private final Map<String, Supplier<QueryBlock>> commonTables = new HashMap<>();
   private final Map<String, Expression> subqueriesByText = new HashMap<>();
@@ -41,6 +47,9 @@ final class Scope {
   private List<SortKey> inputOrder = List.of();
   private int localReferenceCount;
   private int outerReferenceCount;
+  private int uncapturedReferenceCount;
+  private boolean hasGroupingSets;
+  private List<NamedWindowContext> windows = List.of();
 
   /** A column of a relation. */
   record Reference(Relation relation, OutputColumn column) {
@@ -50,16 +59,22 @@ final class Scope {
   }
 
   Scope(AnalysisContext context) {
-    this(context, null);
+    this(context, null, null);
   }
 
-  private Scope(AnalysisContext context, @Nullable Scope parent) {
+  private Scope(
+      AnalysisContext context, @Nullable Scope parent, @Nullable Correlation correlation) {
+    this.correlation = correlation;
     this.context = context;
     this.parent = parent;
   }
 
   Scope createChild() {
-    return new Scope(context, this);
+    return new Scope(context, this, null);
+  }
+
+  Scope createChild(Correlation subplan) {
+    return new Scope(context, this, subplan);
   }
 
   /** Returns a child in which a name denotes a table of WITH. */
@@ -88,6 +103,36 @@ final class Scope {
   /** Returns how many names within this scope have denoted a table of an enclosing one. */
   int getOuterReferenceCount() {
     return outerReferenceCount;
+  }
+
+  /** Returns how many of those names have no {@link Correlation} that supplies their values. */
+  int getUncapturedReferenceCount() {
+    return uncapturedReferenceCount;
+  }
+
+  /** Returns a slot for each enclosing subplan, whose value differs between its runs. */
+  List<Expression> listRunSlots() {
+    List<Expression> slots = new ArrayList<>();
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      if (scope.correlation != null) {
+        slots.add(scope.correlation.getOrCreateRunSlot());
+      }
+    }
+    return slots;
+  }
+
+  List<NamedWindowContext> getWindows() {
+    return windows;
+  }
+
+  void setWindows(List<NamedWindowContext> windows) {
+    this.windows = windows;
+  }
+
+  /** From now on no column is known not to be NULL, since a grouping set may omit it. */
+  void markGroupingSets() {
+    hasGroupingSets = true;
+    subqueriesByText.clear();
   }
 
   void add(Relation relation, ParserRuleContext node) {
@@ -156,7 +201,29 @@ final class Scope {
   Expression substitute(Expression expression) {
     Expression local =
         replacements.isEmpty() ? expression : Expressions.replace(expression, replacements);
-    return parent == null ? local : parent.substitute(local);
+    return parent == null || capturesColumns() ? local : parent.substitute(local);
+  }
+
+  private boolean capturesColumns() {
+    return correlation != null && correlation.capturesColumns();
+  }
+
+  /** Returns whether this scope is evaluated within the same document as a visible relation. */
+  boolean sharesDocument(Relation relation) {
+    return relations.contains(relation)
+        || (!capturesColumns() && getParent().sharesDocument(relation));
+  }
+
+  /** Returns how this scope reads a value of a visible relation. */
+  Expression readValue(Relation relation, Expression value) {
+    Scope scope = this;
+    while (!scope.relations.contains(relation)) {
+      if (scope.correlation != null && scope.capturesColumns()) {
+        return scope.correlation.capture(scope.getParent().readValue(relation, value));
+      }
+      scope = scope.getParent();
+    }
+    return scope.hasGroupingSets ? GroupingSets.allowNull(substitute(value)) : substitute(value);
   }
 
   /**
@@ -267,7 +334,9 @@ final class Scope {
   @Nullable Relation findIdentityRelation(ParserRuleContext expression) {
     Reference reference =
         Syntax.unwrap(expression) instanceof ColumnContext column ? findColumn(column) : null;
-    return reference != null && reference.isIdentity() ? reference.relation() : null;
+    return reference != null && reference.isIdentity() && sharesDocument(reference.relation())
+        ? reference.relation()
+        : null;
   }
 
   Expression toExpression(Reference reference, ParserRuleContext node) {
@@ -278,7 +347,7 @@ final class Scope {
               + reference.column().name()
               + " as an operand; use EXISTS or an aggregate over it");
     }
-    Expression value = substitute(reference.relation().getValue(column));
+    Expression value = readValue(reference.relation(), reference.relation().getValue(column));
     if (!(value instanceof Expression.Leaf)) {
       context.countCopies(value, 1, node);
     }
@@ -308,13 +377,17 @@ final class Scope {
         .toList();
   }
 
-  private void countReference(Relation relation) {
+  /** Returns whether a correlation supplies the relation's values to this scope. */
+  @CanIgnoreReturnValue
+  private boolean countReference(Relation relation) {
     if (relations.contains(relation)) {
       localReferenceCount++;
-    } else {
-      outerReferenceCount++;
-      getParent().countReference(relation);
+      return false;
     }
+    outerReferenceCount++;
+    boolean isCaptured = getParent().countReference(relation) || capturesColumns();
+    uncapturedReferenceCount += isCaptured ? 0 : 1;
+    return isCaptured;
   }
 
   private @Nullable Reference findLocalColumn(

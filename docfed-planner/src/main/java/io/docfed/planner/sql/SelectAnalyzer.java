@@ -5,6 +5,7 @@ import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
 import io.docfed.model.expression.Expression.Literal;
+import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
@@ -14,12 +15,14 @@ import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.OutputColumn;
 import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.logical.SortKey;
+import io.docfed.planner.logical.WindowCall;
 import io.docfed.planner.sql.grammar.SqlParser.AllColumnsContext;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.ExpressionContext;
 import io.docfed.planner.sql.grammar.SqlParser.LimitContext;
 import io.docfed.planner.sql.grammar.SqlParser.QualifierContext;
 import io.docfed.planner.sql.grammar.SqlParser.QueryTailContext;
+import io.docfed.planner.sql.grammar.SqlParser.RowContext;
 import io.docfed.planner.sql.grammar.SqlParser.SelectContext;
 import io.docfed.planner.sql.grammar.SqlParser.SelectItemContext;
 import io.docfed.planner.sql.grammar.SqlParser.SingleColumnContext;
@@ -27,8 +30,10 @@ import io.docfed.planner.sql.grammar.SqlParser.SortItemContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +59,17 @@ final class SelectAnalyzer {
   private Expression offset = QueryBlock.NO_ROW_COUNT;
   private boolean isDocument;
   private boolean isDistinct;
+  private boolean hasGroupBy;
+  private @Nullable GroupingSets groupingSets;
+
+  /** With DISTINCT ON, the number of a row among those with its keys. */
+  private @Nullable Expression distinctRank;
+
+  /** The relation whose collections are columns, if one's are. */
+  private @Nullable Relation shownRelation;
+
+  /** Whether a clause has a construct that cannot be evaluated within an enclosing document. */
+  private boolean needsOperators;
 
   /** Whether the columns stay as they are, because each row's document is fetched last. */
   private boolean keepsColumns;
@@ -80,10 +96,12 @@ final class SelectAnalyzer {
             && select.having == null
             && select.DISTINCT() == null
             && keepsOrder(tail)
-            && select.selectItem().stream().noneMatch(AggregateAnalyzer::containsAggregate);
+            && select.selectItem().stream().noneMatch(AggregateAnalyzer::combinesRows);
+    int callCount = scope.getContext().getOperatorCalls().getCallCount();
     SelectAnalyzer result =
         new SelectAnalyzer(scope, new FromClause(scope, select, isProjection), select);
     result.analyzeClauses(select, tail);
+    result.needsOperators |= scope.getContext().getOperatorCalls().getCallCount() > callCount;
     return result;
   }
 
@@ -112,6 +130,7 @@ final class SelectAnalyzer {
       FromClause from,
       @Nullable Grouping grouping,
       boolean isDistinct,
+      boolean needsOperators,
       QueryBlock.Output output) {}
 
   Clauses getClauses() {
@@ -120,6 +139,7 @@ final class SelectAnalyzer {
         from,
         isGrouped() ? groupBy.build(having, null) : null,
         isDistinct,
+        needsOperators,
         new QueryBlock.Output(columns, isDocument, sortKeys, limit, offset));
   }
 
@@ -132,12 +152,10 @@ final class SelectAnalyzer {
   QueryBlock toBlock(boolean isOutermost) {
     from.getLinks().check(false);
     QueryBlock input = from.toBlock();
-    identity = input.identity();
+    identity = from.isJoinTree() ? selectIdentity() : input.identity();
     keepsColumns = isDocument && isOutermost;
     groupings.addAll(input.groupings());
-    if (isGrouped()) {
-      addGrouping();
-    }
+    QueryBlock.Source source = isGrouped() ? addGrouping(input) : input.source();
     if (isDistinct) {
       addDistinct();
     }
@@ -151,30 +169,53 @@ final class SelectAnalyzer {
     boolean keepsInnerOrder = sortKeys.isEmpty() && !isGrouped() && !isDistinct;
     QueryBlock block =
         new QueryBlock(
-            input.source(),
+            source,
             List.copyOf(groupings),
             identity,
             new QueryBlock.Output(
-                keepsColumns
-                    ? Relation.createStored("", null, context.getAccess()).getColumns()
-                    : List.copyOf(columns),
+                keepsColumns ? List.of() : List.copyOf(columns),
                 isDocument,
                 keepsInnerOrder ? inner.sortKeys() : List.copyOf(sortKeys),
                 input.hasLimit()
                     ? new Call(ScalarFunction.LEAST, List.of(inner.limit(), limit), DataType.BIGINT)
                     : limit,
                 input.hasLimit() ? inner.offset() : offset));
-    return groupBy.hasKeyThatReadsAggregate() ? inlineGrouping(block) : block;
+    if (groupBy.hasKeyThatReadsAggregate()) {
+      block = inlineGrouping(block);
+    }
+    OperatorPlacer placer = new OperatorPlacer(context);
+    block =
+        distinctRank == null ? placer.placeAll(block) : placer.keepFirstRows(block, distinctRank);
+    return keepsColumns
+        ? block.withColumns(Relation.createStored("", null, context.getAccess()).getColumns(), true)
+        : block;
+  }
+
+  /**
+   * Returns the identity that gives a join its order: that of the shown document, or else the first
+   * one in ORDER BY or the select list.
+   */
+  private @Nullable Expression selectIdentity() {
+    if (shownRelation != null) {
+      return shownRelation.findIdentity();
+    }
+    List<@Nullable Expression> identities =
+        scope.getRelations().stream()
+            .filter(relation -> !relation.isPadded())
+            .<@Nullable Expression>map(Relation::findIdentity)
+            .toList();
+    return Stream.concat(
+            sortKeys.stream().map(SortKey::expression), OutputColumn.listValues(columns).stream())
+        .filter(identities::contains)
+        .findFirst()
+        .orElse(null);
   }
 
   /** An aggregate within a correlated subquery must be computed from the document's items. */
   private QueryBlock inlineGrouping(QueryBlock block) {
     QueryBlock inlined = DocumentGrouping.inline(block);
-    if (inlined.groupings().size() == block.groupings().size()) {
-      throw SqlException.createUnsupported(
-          node,
-          "an aggregate compared with a correlated subquery, except over one collection grouped by "
-              + context.getSchema().identityName());
+    if (inlined.groupings().size() == block.groupings().size() || needsOperators) {
+      throw context.requireJoinOperators(node);
     }
     return inlined;
   }
@@ -184,11 +225,17 @@ final class SelectAnalyzer {
   }
 
   private boolean isGrouped() {
-    return !groupBy.isEmpty() || havingNode != null;
+    return hasGroupBy || !groupBy.isEmpty() || havingNode != null;
   }
 
   private void analyzeClauses(SelectContext select, @Nullable QueryTailContext tail) {
-    isDistinct = select.DISTINCT() != null;
+    isDistinct = select.DISTINCT() != null && select.distinctOn == null;
+    hasGroupBy = !select.groupBy.isEmpty();
+    scope.setWindows(select.namedWindow());
+    if (select.groupBy.stream().anyMatch(GroupingSets::isSetList)) {
+      scope.markGroupingSets();
+      needsOperators = true;
+    }
     for (SelectItemContext item : select.selectItem()) {
       if (item instanceof SingleColumnContext column) {
         addSingleColumn(column);
@@ -200,16 +247,68 @@ final class SelectAnalyzer {
     context.addParameterUses(from.getWhereParameterUses());
     havingNode = select.having;
     having = select.having == null ? Expression.TRUE : analyzer.analyzeCondition(select.having);
+    WindowAnalyzer.checkRowWise(context, having, "HAVING", select);
     analyzeTail(tail);
-    AnalysisContext.checkKeyCount(select.groupBy.size(), select);
-    for (ExpressionContext keyNode : select.groupBy) {
-      Expression key = findOutputReference(keyNode, false);
-      if (key != null && Expressions.contains(key, groupBy::isAggregateSlot)) {
-        throw SqlException.createInvalid(
-            SqlState.GROUPING_ERROR, keyNode, "aggregates are not allowed in GROUP BY");
-      }
-      groupBy.addKey(key != null ? key : new ExpressionAnalyzer(scope, null).analyzeTyped(keyNode));
+    if (select.distinctOn != null) {
+      distinctRank = analyzeDistinctOn(select.distinctOn);
     }
+    AnalysisContext.checkKeyCount(select.groupBy.size(), select);
+    groupingSets = new GroupingSets(context, select.groupBy, this::addGroupKey);
+    // A window sees a derived table's order only if that table is a leaf of its own.
+    if (!from.isJoinTree()
+        && !scope.getInputOrder().isEmpty()
+        && (distinctRank != null
+            || OutputColumn.listValues(columns).stream()
+                .anyMatch(
+                    value ->
+                        context
+                            .getOperatorCalls()
+                            .contains(value, OperatorCalls.WindowFunction.class)))) {
+      throw context.requireJoinOperators(select);
+    }
+  }
+
+  private Parameter addGroupKey(ExpressionContext keyNode) {
+    Expression key = findOutputReference(keyNode, false);
+    if (key == null) {
+      return groupBy.addKey(new ExpressionAnalyzer(scope, null).analyzeTyped(keyNode));
+    }
+    if (Expressions.contains(key, groupBy::isAggregateSlot)) {
+      throw SqlException.createInvalid(
+          SqlState.GROUPING_ERROR, keyNode, "aggregates are not allowed in GROUP BY");
+    }
+    WindowAnalyzer.checkNoWindow(context, key, "GROUP BY", keyNode);
+    return groupBy.addKey(key);
+  }
+
+  private Expression analyzeDistinctOn(RowContext keyList) {
+    AnalysisContext.checkKeyCount(keyList.expression().size(), keyList);
+    List<Expression> keys =
+        keyList.expression().stream().map(this::analyzeSortKey).distinct().toList();
+    if (!sortKeys.stream()
+        .map(SortKey::expression)
+        .distinct()
+        .limit(keys.size())
+        .allMatch(keys::contains)) {
+      throw SqlException.createInvalid(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          keyList,
+          "the keys of DISTINCT ON must be the first keys of ORDER BY");
+    }
+    List<SortKey> order =
+        sortKeys.stream().filter(key -> !keys.contains(key.expression())).toList();
+    return context
+        .getOperatorCalls()
+        .createWindowCall(
+            new WindowCall(
+                WindowCall.Kind.ROW_NUMBER, null, List.of(), keys, order, WindowCall.Frame.DEFAULT),
+            DataType.BIGINT,
+            keyList);
+  }
+
+  private Expression analyzeSortKey(ExpressionContext keyNode) {
+    Expression key = findOutputReference(keyNode, true);
+    return key != null ? key : analyzer.analyzeTyped(keyNode);
   }
 
   private void analyzeTail(@Nullable QueryTailContext tail) {
@@ -218,9 +317,7 @@ final class SelectAnalyzer {
     }
     AnalysisContext.checkKeyCount(tail.sortItem().size(), tail);
     for (SortItemContext item : tail.sortItem()) {
-      Expression key = findOutputReference(item.expression(), true);
-      sortKeys.add(
-          Syntax.createSortKey(key != null ? key : analyzer.analyzeTyped(item.expression()), item));
+      sortKeys.add(Syntax.createSortKey(analyzeSortKey(item.expression()), item));
       sortNodes.add(item.expression());
     }
     LimitContext clause = tail.limit();
@@ -276,10 +373,19 @@ final class SelectAnalyzer {
       return new OutputColumn.Scalar(name, scope.toExpression(reference, item));
     }
     // EXISTS (SELECT * ...) never reads its columns.
-    if (reference.relation().isPadded() && !Syntax.isInExists(node)) {
+    Relation relation = reference.relation();
+    if (relation.isPadded() && !Syntax.isInExists(node)) {
       throw SqlException.createUnsupported(
-          item, "a document or collection from the right side of LEFT JOIN");
+          item, "a document or collection from a side that an outer join pads");
     }
+    if (!Syntax.isInExists(node)
+        && (!scope.sharesDocument(relation)
+            || (from.isJoinTree() && shownRelation != null && !shownRelation.equals(relation)))) {
+      throw SqlException.createUnsupported(
+          item,
+          "collections of two different documents in one row; select the fields of one of them");
+    }
+    shownRelation = relation;
     return new OutputColumn.Items(name, items.collection());
   }
 
@@ -319,15 +425,29 @@ final class SelectAnalyzer {
     return scalar.value();
   }
 
-  private void addGrouping() {
-    rewriteOutputs((expression, item) -> groupBy.rewrite(expression, from.getJoins(), item));
-    Expression groupedHaving =
-        havingNode == null ? having : groupBy.rewrite(having, from.getJoins(), havingNode);
-    groupings.add(groupBy.build(groupedHaving, identity));
+  /** Returns the source of the block, which is another one only for several grouping sets. */
+  private QueryBlock.Source addGrouping(QueryBlock input) {
+    GroupingSets sets = Objects.requireNonNull(groupingSets);
+    if (sets.hasSeveralSets()) {
+      groupBy.stopInferringKeys();
+      identity = null;
+    }
+    BiFunction<Expression, ParserRuleContext, Expression> rewriter =
+        (expression, item) -> sets.resolveTests(groupBy.rewrite(expression, from.getJoins(), item));
+    rewriteOutputs(rewriter);
+    distinctRank = distinctRank == null ? null : rewriter.apply(distinctRank, node);
+    Grouping grouping =
+        groupBy.build(havingNode == null ? having : rewriter.apply(having, havingNode), identity);
     identity = identity == null ? null : groupBy.findKey(identity);
-    if (keepsColumns && (identity == null || from.continuesPipeline())) {
+    if (keepsColumns && (identity == null || (from.continuesPipeline() && !from.isJoinTree()))) {
       throw createUngroupedError(columnNodes.getFirst());
     }
+    if (sets.hasSeveralSets()) {
+      groupings.clear();
+      return sets.createSource(input, grouping, node);
+    }
+    groupings.add(grouping);
+    return input.source();
   }
 
   private void addDistinct() {

@@ -53,25 +53,18 @@ final class StatementParser {
 
   /**
    * Words of PostgreSQL constructs outside the grammar. None is read as an alias, which would
-   * change the meaning of "a RIGHT JOIN b" or "x ISNULL".
+   * change the meaning of "a NATURAL JOIN b" or "x ISNULL".
    */
   private static final Set<String> RESERVED_WORDS =
       Set.of(
-          "except",
-          "full",
-          "intersect",
           "into",
           "isnull",
-          "lateral",
           "natural",
           "notnull",
-          "over",
           "overlaps",
           "similar",
           "symmetric",
-          "tablesample",
-          "window",
-          "within");
+          "tablesample");
 
   private static final GrammarTokens TOKENS =
       new GrammarTokens(SqlParser.VOCABULARY, RESERVED_WORDS);
@@ -152,16 +145,11 @@ final class StatementParser {
     String word = getWord(tokens, index);
     String next = getWord(tokens, index + 1);
     int type = tokens.get(index).getType();
-    if (type == SqlParser.OTHER_OPERATOR || word.equals("[")) {
+    if (type == SqlParser.OTHER_OPERATOR) {
       return "the operator " + word;
     }
-    if (type == SqlParser.RESERVED_WORD || type == SqlParser.RIGHT) {
-      return switch (word) {
-        case "RIGHT", "FULL", "NATURAL" -> word + " JOIN";
-        case "OVER", "WINDOW" -> "window functions (" + word + ")";
-        case "WITHIN" -> "percentiles and other ordered-set aggregates (WITHIN GROUP)";
-        default -> word;
-      };
+    if (type == SqlParser.RESERVED_WORD) {
+      return word.equals("NATURAL") ? "NATURAL JOIN" : word;
     }
     if ((index == 0 || previous.equals("EXPLAIN") || previous.equals("ANALYZE"))
         && OTHER_STATEMENTS.contains(word)) {
@@ -171,12 +159,12 @@ final class StatementParser {
       return "more than one statement";
     }
     return switch (word) {
-      case "UNION" -> "UNION after a parenthesis in a subquery";
+      case "UNION", "INTERSECT", "EXCEPT" -> word + " after a parenthesis in a subquery";
       case "FOR" -> "locking clauses (FOR " + next + ")";
-      case "SETS" -> "GROUPING SETS";
-      case "ON" -> previous.equals("DISTINCT") ? "DISTINCT ON" : null;
-      case "[" -> "array subscripts and arrays of arrays";
-      case "(" -> getWord(tokens, index - 2).matches("FROM|JOIN") ? "functions in FROM" : null;
+      case "EXCLUDE" -> "EXCLUDE in a window frame";
+      case "WITH" -> next.equals("ORDINALITY") ? "WITH ORDINALITY" : null;
+      case "SEARCH", "CYCLE" -> previous.equals(")") ? word + " in WITH RECURSIVE" : null;
+      case "[", ":" -> "array slices and arrays of arrays";
       default ->
           previous.equals("(")
                   && getWord(tokens, index - 2).matches("FROM|JOIN")

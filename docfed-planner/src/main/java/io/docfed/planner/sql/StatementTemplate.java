@@ -42,7 +42,10 @@ public record StatementTemplate(String sql, List<@Nullable Object> parameters) {
             SqlParser.ORDER,
             SqlParser.LIMIT,
             SqlParser.OFFSET,
-            SqlParser.UNION ->
+            SqlParser.WINDOW,
+            SqlParser.UNION,
+            SqlParser.INTERSECT,
+            SqlParser.EXCEPT ->
             isInWhere &= !listsByDepth.isEmpty();
         case SqlParser.NUMBER, SqlParser.STRING -> {
           // The simplifier turns a comparison of a count with the literal 0 or 1 into EXISTS.

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
-import io.docfed.model.schema.Schema;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -15,19 +14,19 @@ import org.antlr.v4.runtime.ParserRuleContext;
  *
  * <p>All expressions are evaluated within one document. That equals the relational meaning only if
  * paths or equalities of identities link every table to the others, and a correlated subquery's
- * tables to the enclosing query. Any other join is refused.
+ * tables to the enclosing query. Anything else needs operators.
  */
 final class TableLinks {
   /** Represents every relation of the enclosing queries. */
   private static final Object ENCLOSING_QUERY = new Object();
 
-  private final Schema schema;
+  private final AnalysisContext context;
   private final MutableGraph<Object> links =
       GraphBuilder.undirected().allowsSelfLoops(true).build();
   private final Map<Relation, ParserRuleContext> tables = new LinkedHashMap<>();
 
-  TableLinks(Schema schema) {
-    this.schema = schema;
+  TableLinks(AnalysisContext context) {
+    this.context = context;
     links.addNode(ENCLOSING_QUERY);
   }
 
@@ -61,15 +60,9 @@ final class TableLinks {
     tables.forEach(
         (relation, table) -> {
           if (!linked.contains(relation)) {
-            throw SqlException.createUnsupported(
-                table,
-                (isCorrelated ? "a subquery that is correlated, but not" : "a join that is not")
-                    + " on %s; compare %s.%s with = to that of %s"
-                        .formatted(
-                            schema.identityName(),
-                            relation.getAlias(),
-                            schema.identityName(),
-                            isCorrelated ? "the enclosing query" : "another table"));
+            throw isCorrelated
+                ? context.requireSubplan(table)
+                : context.requireJoinOperators(table);
           }
         });
   }

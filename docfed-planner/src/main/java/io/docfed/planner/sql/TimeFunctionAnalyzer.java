@@ -15,6 +15,7 @@ import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.sql.grammar.SqlParser;
 import io.docfed.planner.sql.grammar.SqlParser.ColumnContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -26,6 +27,7 @@ final class TimeFunctionAnalyzer {
       ImmutableMap.<String, Function<CallArguments, Expression>>builder()
           .put("now", TimeFunctionAnalyzer::analyzeNow)
           .put("transaction_timestamp", TimeFunctionAnalyzer::analyzeNow)
+          .put("age", TimeFunctionAnalyzer::analyzeAge)
           .put("date", TimeFunctionAnalyzer::analyzeDate)
           .put("date_trunc", TimeFunctionAnalyzer::analyzeTruncation)
           .put("date_part", TimeFunctionAnalyzer::analyzeDatePart)
@@ -76,6 +78,23 @@ final class TimeFunctionAnalyzer {
   private static Expression analyzeNow(CallArguments arguments) {
     arguments.checkCount(0, 0);
     return arguments.analyzer().getScope().getContext().getCurrentTime();
+  }
+
+  /** A single argument is subtracted from the current date. */
+  private static Expression analyzeAge(CallArguments arguments) {
+    arguments.checkCount(1, 2);
+    List<Expression> times = new ArrayList<>();
+    if (arguments.size() == 1) {
+      times.add(
+          cast(
+              arguments,
+              cast(arguments, arguments.analyzer().getScope().getContext().getCurrentTime(), DATE),
+              TIMESTAMP));
+    }
+    for (int i = 0; i < arguments.size(); i++) {
+      times.add(toLocalTime(arguments, i, arguments.resolve(i, TIMESTAMP)));
+    }
+    return new Call(ScalarFunction.AGE, List.copyOf(times), DataType.INTERVAL);
   }
 
   private static Expression analyzeDate(CallArguments arguments) {

@@ -88,6 +88,12 @@ final class TypeRules {
     if (!isUntyped(expression)) {
       return expression;
     }
+    if (!(expression instanceof Literal literal && literal.value() == null)) {
+      ArrayAnalyzer.checkNoZone(type, node);
+    }
+    if (expression instanceof Parameter && type.kind() == DataType.Kind.ARRAY) {
+      throw SqlException.createUnsupported(node, "an array parameter outside ANY and ALL");
+    }
     return expression instanceof Parameter parameter
         ? context.bindParameter(parameter.index(), unconstrain(type))
         : castLiteral((Literal) expression, unconstrain(type), node);
@@ -189,7 +195,7 @@ final class TypeRules {
 
   Expression cast(Expression expression, TypeContext typeNode) {
     if (typeNode.array != null) {
-      throw SqlException.createUnsupported(typeNode, "an array outside ANY and ALL");
+      throw SqlException.createUnsupported(typeNode, "a cast to an array outside ANY and ALL");
     }
     DataType type = parseType(typeNode);
     Expression result = cast(expression, type, typeNode);
@@ -213,6 +219,7 @@ final class TypeRules {
     if (actual.equals(type)) {
       return resolved;
     }
+    ArrayAnalyzer.checkNoZone(actual, node);
     if (needsZone(actual, type)) {
       return castInZone(resolved, type);
     }
@@ -229,7 +236,8 @@ final class TypeRules {
   }
 
   private static boolean isComparable(DataType left, DataType right) {
-    return left.kind() == right.kind()
+    return (left.kind() == right.kind()
+            && (left.kind() != DataType.Kind.ARRAY || left.equals(right)))
         || (left.isNumeric() && right.isNumeric())
         || (isTemporal(left) && isTemporal(right));
   }

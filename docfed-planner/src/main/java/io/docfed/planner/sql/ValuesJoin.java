@@ -11,6 +11,7 @@ import io.docfed.model.expression.RowValue;
 import io.docfed.model.expression.ScalarFunction;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.logical.PlanNode;
 import io.docfed.planner.logical.Predicates;
 import io.docfed.planner.logical.QueryBlock;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ final class ValuesJoin {
   private final List<Integer> keyIndexes = new ArrayList<>();
 
   /** The key is every column that a conjunct of condition equates with a value from elsewhere. */
-  ValuesJoin(QueryBlock.Input values, Expression condition, ParserRuleContext node) {
+  ValuesJoin(PlanNode.Values<QueryBlock> values, Expression condition, ParserRuleContext node) {
     this.rows = values.rows();
     this.slots = values.slots();
     this.node = node;
@@ -70,7 +71,9 @@ final class ValuesJoin {
     }
     List<List<Expression>> keys =
         rows.stream().map(row -> keyIndexes.stream().map(row::get).toList()).toList();
-    checkUnique(keys);
+    if (!areUniqueLiterals(keys)) {
+      throw context.requireJoinOperators(node);
+    }
     Expression membership = Predicates.createAny("=", operands, keys);
     equalities.forEach(equality -> replacements.put(equality, membership));
     for (int column = 0; column < slots.size(); column++) {
@@ -105,7 +108,7 @@ final class ValuesJoin {
     }
   }
 
-  private void checkUnique(List<List<Expression>> keys) {
+  private static boolean areUniqueLiterals(List<List<Expression>> keys) {
     Set<RowValue> seen = new TreeSet<>();
     for (List<Expression> key : keys) {
       if (key.isEmpty()
@@ -114,9 +117,9 @@ final class ValuesJoin {
               new RowValue(
                   key.stream().<@Nullable Object>map(value -> ((Literal) value).value()).toList(),
                   0))) {
-        throw SqlException.createUnsupported(
-            node, "a join with VALUES, except by = on columns of literals that are unique in it");
+        return false;
       }
     }
+    return true;
   }
 }

@@ -65,6 +65,11 @@ final class ExpressionGenerator {
     return choices.get(random.nextInt(choices.size()));
   }
 
+  /** Expands a template of {@link FunctionGenerator}. */
+  String expand(String template) {
+    return functions.expand(template, "", 0);
+  }
+
   /** Generates a condition that may hold parameters, which is safe where text is never repeated. */
   String generateFilter(int depth) {
     allowsParameters = usesParameters;

@@ -33,6 +33,14 @@ final class FunctionGenerator {
               "substring(@‹ FROM 2‖ FROM 0 FOR 3‖, -1, 4‖, 2, 1‖ FOR 2‖, 9›)",
               "(@ || " + ANY + ")",
               "@::varchar(2)",
+              "‹lpad‖rpad›(@, ‹0‖3‖12‖-1›‹‖, ''‖, 'xé😀'›)",
+              "‹initcap‖md5›(@)",
+              "translate(@, ‹'aAa'‖'mé😀 '‖''›, ‹'x'‖'123'‖''›)",
+              "regexp_replace(@, '‹[aeiou]‖\\s*‖^.‖.$‖a|ac|acm‖m.*?‖(me|M)+›', '‹‖_‖<\\&>‖\\\\\\x›'‹‖, 'g'‖, 'gi'›)",
+              "regexp_replace(@, '‹(\\w)(\\w*)‖([A-Z]?)([0-9]+)‖^(.*?) (.)›', '\\2-\\1\\3'‹‖, 'g'›)",
+              "starts_with(@, ‹'a'‖''‖'b_'‖{TEXT}›)::text",
+              "age({TIMESTAMP}, ‹{TIMESTAMP}‖{DATE}::timestamp›)::text",
+              "‹(ARRAY[@, {TEXT}] || {TEXT})::text‖(ARRAY[@, 'x'])[‹0‖1‖2›]‖array_to_string(ARRAY[{INTEGER}, 2], @‹‖, '?'›)›",
               "CAST(" + ANY + " AS VARCHAR)",
               "‹left‖right›(@, ‹0‖2‖-1‖-20‖20›)",
               "replace(@, ‹'a'‖''‖'me'‖{TEXT}›, ‹''‖'aa'›)",
@@ -52,6 +60,9 @@ final class FunctionGenerator {
               "(@ ‹+‖-› {INTEGER})",
               "(@ ‹/‖%› nullif({INTEGER}, 0))",
               "length({TEXT})",
+              "sign(‹@‖{DECIMAL}›)::int",
+              "width_bucket(‹@‖{DECIMAL}‖{DECIMAL}::float8›, ‹0, 100‖100.0, -7‖-3.5, 2.5›, ‹1‖7›)",
+              "(@ ‹=‖<‖<>› ‹ANY‖ALL› (array_append(ARRAY[{INTEGER}], 2)))::int",
               "({DATE} - {DATE})",
               "CAST({DECIMAL} % 1000 AS INTEGER)",
               "‹abs(‖(-1 * ‖-(›@)",
@@ -67,6 +78,7 @@ final class FunctionGenerator {
               "extract(‹year‖month‖day‖dow‖doy‖week‖quarter‖hour‖second‖epoch› FROM ‹{TIMESTAMP}‖"
                   + ZONED
                   + "›)",
+              "ln(abs(@) + ‹0.001‖1‖0.95›)",
               "‹abs(@)‖floor(@)‖ceil(@)‖CAST(@ AS DECIMAL(200,1))›",
               "extract(‹epoch‖day‖hour‖month‖second› FROM " + INTERVAL + ")",
               "date_part('‹year‖isodow‖second›', {TIMESTAMP})::numeric",
@@ -77,6 +89,7 @@ final class FunctionGenerator {
           List.of(
               "(@ ‹+‖-› {INTEGER} % 1000)",
               "‹CAST({TIMESTAMP} AS DATE)‖date({TIMESTAMP})‖" + ZONED + "::date›",
+              "make_date(2024 + abs({INTEGER} % 2), 1 + abs({INTEGER} % 12), 28)",
               "to_date(to_char(@, 'DD Mon YYYY'), 'DD Mon YYYY')"),
           ColumnType.TIMESTAMP,
           List.of(

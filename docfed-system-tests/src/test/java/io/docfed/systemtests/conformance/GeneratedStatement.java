@@ -17,10 +17,25 @@ record GeneratedStatement(String docfedSql, String postgresSql, List<Object> par
   static GeneratedStatement generate(long seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     ExpressionGenerator generator = new ExpressionGenerator(random);
-    String sql =
+    return create(
         random.nextInt(4) == 0
             ? new DerivedStatementGenerator(generator).generate()
-            : generateSelect(random, generator);
+            : generateSelect(random, generator),
+        generator);
+  }
+
+  /** Generates a statement that needs relational operators. */
+  static GeneratedStatement generateRelational(long seed) {
+    ExpressionGenerator generator =
+        new ExpressionGenerator(new Random(new SplittableRandom(seed).nextLong()));
+    return create(new RelationalStatementGenerator(generator).generate(), generator);
+  }
+
+  static GeneratedStatement of(String sql) {
+    return new GeneratedStatement(sql, sql, List.of());
+  }
+
+  private static GeneratedStatement create(String sql, ExpressionGenerator generator) {
     // The generator discards some subexpressions, and their parameters with them.
     List<Object> parameters = generator.getParameters();
     while (!parameters.isEmpty() && !sql.contains("$" + parameters.size() + "¦")) {

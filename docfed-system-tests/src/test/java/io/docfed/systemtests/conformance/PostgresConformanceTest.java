@@ -1,36 +1,12 @@
 package io.docfed.systemtests.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterables;
-import io.docfed.systemtests.conformance.Table.Attribute;
-import io.docfed.systemtests.fixture.ApiClient;
-import io.docfed.systemtests.fixture.ApiResponse;
-import io.docfed.systemtests.fixture.ClusterFile;
-import io.docfed.systemtests.fixture.CustomsConfig;
-import io.docfed.systemtests.fixture.Json;
-import io.docfed.systemtests.fixture.LocalFederation;
-import io.docfed.systemtests.fixture.PostgresServer;
-import java.math.BigDecimal;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
+import io.docfed.systemtests.conformance.ComparedSystems.Session;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.sql.Types;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
@@ -45,48 +21,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PostgresConformanceTest {
   private static final long FIRST_SEED = Long.getLong("conformance.seed", 0);
   private static final int STATEMENT_COUNT = Integer.getInteger("conformance.count", 2000);
-  private static final int DOCUMENT_COUNT = 60;
+
   private static final Session EDGE_CASE_SESSION = new Session("Europe/Berlin", true, false);
 
-  private static PostgresServer server;
-  private static Connection postgres;
-  private static LocalFederation federation;
-  private static ApiClient restrictedClient;
-
-  /**
-   * The settings under which both systems run a statement.
-   *
-   * @param isRestricted whether a row filter applies. PostgreSQL then reads a schema that holds
-   *     only the permitted documents
-   */
-  private record Session(String zone, boolean useViews, boolean isRestricted) {}
+  private static ComparedSystems systems;
 
   @BeforeAll
   static void startBothSystems() throws Exception {
-    server = PostgresServer.start();
-    postgres = server.connect();
-    List<ObjectNode> documents = generateDocuments();
-    loadSchema("public", documents);
-    loadSchema(
-        "restricted",
-        documents.stream()
-            .filter(document -> !document.get("port").asText().equals("P02"))
-            .toList());
-    ObjectNode settings = Json.createObject();
-    settings.putArray(ClusterFile.VIEW_SHARDS_KEY).add(0);
-    federation = LocalFederation.start(new CustomsConfig(3).toTree(), documents, 1, settings);
-    federation.getClient(0).waitUntilViewsAreBuilt();
-    restrictedClient =
-        federation.getClient(0).createAnalyst("restricted", "port IN ('P01', 'P03')");
+    systems = new ComparedSystems(FIRST_SEED, 1);
   }
 
   @AfterAll
   static void stopBothSystems() throws Exception {
-    try (PostgresServer _ = server;
-        Connection _ = postgres;
-        LocalFederation _ = federation) {
-      // Closes those that have started.
-    }
+    systems.close();
   }
 
   @Test
@@ -99,24 +46,17 @@ class PostgresConformanceTest {
       GeneratedStatement statement = GeneratedStatement.generate(seed);
       Session session =
           new Session(seed % 3 == 0 ? "America/New_York" : "UTC", seed % 4 < 2, seed % 5 == 0);
-      List<List<String>> expected = queryPostgres(statement.postgresSql(), session);
+      List<List<String>> expected = systems.queryPostgres(statement.postgresSql(), session);
       // Every other statement is read in about three pages.
       int pageSize = seed % 2 == 0 ? 100_000 : expected.size() / 3 + 1;
-      List<List<String>> actual = queryDocfed(statement, pageSize, session);
+      List<List<String>> actual = systems.queryDocfed(statement, pageSize, session);
       nonEmptyCount += expected.isEmpty() ? 0 : 1;
       if (!actual.equals(expected)) {
-        int index = Arrays.mismatch(actual.toArray(), expected.toArray());
         differences.add(
-            "%nseed %d: %s %s%n  row %d is %s of %d, expected %s of %d"
-                .formatted(
-                    seed,
-                    statement.docfedSql(),
-                    statement.parameters(),
-                    index,
-                    Iterables.get(actual, index, null),
-                    actual.size(),
-                    Iterables.get(expected, index, null),
-                    expected.size()));
+            "seed "
+                + seed
+                + ": "
+                + ComparedSystems.describeDifference(statement, actual, expected));
       }
     }
     assertThat(differences).isEmpty();
@@ -157,8 +97,9 @@ class PostgresConformanceTest {
         "SELECT dossier_id, sum(duty), count(*) FROM line_items WHERE item_value > 1 GROUP BY 1 HAVING sum(duty) > 5 ORDER BY 2 DESC, 1"
       })
   void edgeCasesGiveTheSameRows(String sql) throws SQLException {
-    assertThat(queryDocfed(new GeneratedStatement(sql, sql, List.of()), 10, EDGE_CASE_SESSION))
-        .isEqualTo(queryPostgres(sql, EDGE_CASE_SESSION));
+    assertThat(
+            systems.queryDocfed(new GeneratedStatement(sql, sql, List.of()), 10, EDGE_CASE_SESSION))
+        .isEqualTo(systems.queryPostgres(sql, EDGE_CASE_SESSION));
   }
 
   @ParameterizedTest
@@ -215,23 +156,7 @@ class PostgresConformanceTest {
         "SELECT count(*) FROM dossiers d WHERE (SELECT amount FROM payments p WHERE p.dossier_id = d.dossier_id) = 99"
       })
   void bothRefuseInvalidStatements(String sql) throws SQLException {
-    assertThatThrownBy(() -> queryPostgres(sql, EDGE_CASE_SESSION))
-        .isInstanceOf(SQLException.class);
-    federation.getClient(0).sendQuery(sql).requireError(400, "INVALID_QUERY");
-    ApiClient client = federation.getClient(0);
-    String url = "jdbc:postgresql://127.0.0.1:" + (client.address().getPort() + 1) + "/docfed";
-    try (Connection docfed = DriverManager.getConnection(url, "admin", client.token())) {
-      assertThat(findSqlState(docfed, sql)).isEqualTo(findSqlState(postgres, sql));
-    }
-  }
-
-  private static String findSqlState(Connection connection, String sql) {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-      return null;
-    } catch (SQLException e) {
-      return e.getSQLState();
-    }
+    systems.assertBothRefuse(sql, EDGE_CASE_SESSION);
   }
 
   static Stream<Arguments> listCombinations() {
@@ -262,9 +187,10 @@ class PostgresConformanceTest {
       for (Session session :
           List.of(new Session(zone, true, false), new Session(zone, false, true))) {
         assertions
-            .assertThat(queryDocfed(new GeneratedStatement(sql, sql, List.of()), 1000, session))
+            .assertThat(
+                systems.queryDocfed(new GeneratedStatement(sql, sql, List.of()), 1000, session))
             .as(sql)
-            .isEqualTo(queryPostgres(sql, session));
+            .isEqualTo(systems.queryPostgres(sql, session));
       }
     }
     assertions.assertAll();
@@ -277,9 +203,10 @@ class PostgresConformanceTest {
             + " JOIN (VALUES ('C1', 3), ('C2', 5)) limits (carrier, amount) USING (carrier)"
             + " LEFT JOIN dossiers large ON large.dossier_id = d.dossier_id AND large.declared_value > limits.amount";
     String sql = template.formatted("large.payments");
-    assertThat(queryDocfed(new GeneratedStatement(sql, sql, List.of()), 10, EDGE_CASE_SESSION))
+    assertThat(
+            systems.queryDocfed(new GeneratedStatement(sql, sql, List.of()), 10, EDGE_CASE_SESSION))
         .isEqualTo(
-            queryPostgres(
+            systems.queryPostgres(
                 template.formatted("payments p WHERE p.dossier_id = large.dossier_id"),
                 EDGE_CASE_SESSION));
   }
@@ -288,142 +215,9 @@ class PostgresConformanceTest {
   @ValueSource(
       strings = {
         "(SELECT dossier_id FROM dossiers ORDER BY 1 LIMIT 5) OFFSET 2",
-        "(SELECT dossier_id FROM dossiers LIMIT 5) ORDER BY 1",
-        "SELECT dossier_id FROM payments p GROUP BY 1, status HAVING sum(amount) IN (SELECT duty FROM line_items l WHERE l.dossier_id = p.dossier_id)"
+        "(SELECT dossier_id FROM dossiers LIMIT 5) ORDER BY 1"
       })
   void refusesWhatItWouldAnswerDifferently(String sql) {
-    federation.getClient(0).sendQuery(sql).requireError(400, "UNSUPPORTED_QUERY");
-  }
-
-  /** A failure becomes the last row, so that it is reported with its statement. */
-  private static List<List<String>> queryDocfed(
-      GeneratedStatement statement, int pageSize, Session session) {
-    ObjectNode request =
-        ApiClient.createQuery(statement.docfedSql(), statement.parameters().toArray());
-    List<List<String>> rows = new ArrayList<>();
-    for (ApiResponse page :
-        (session.isRestricted() ? restrictedClient : federation.getClient(0))
-            .fetchAllPages(
-                request
-                    .put("page_size", pageSize)
-                    .put("time_zone", session.zone())
-                    .put("use_views", session.useViews()))) {
-      for (JsonNode row : page.body().path("rows")) {
-        rows.add(
-            row.valueStream()
-                .map(
-                    value ->
-                        format(
-                            value.isNumber()
-                                ? value.decimalValue()
-                                : value.isNull() ? null : value.asText()))
-                .toList());
-      }
-      if (page.body().has("error")) {
-        rows.add(List.of(page.body().get("error").toString()));
-      }
-    }
-    return rows;
-  }
-
-  private static List<List<String>> queryPostgres(String sql, Session session) throws SQLException {
-    try (Statement setting = postgres.createStatement()) {
-      setting.execute(
-          "SET TimeZone = '%s'; SET search_path = %s"
-              .formatted(session.zone(), session.isRestricted() ? "restricted" : "public"));
-    }
-    try (Statement statement = postgres.createStatement();
-        ResultSet result = statement.executeQuery(sql)) {
-      List<List<String>> rows = new ArrayList<>();
-      while (result.next()) {
-        List<String> row = new ArrayList<>();
-        for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
-          boolean isTimestamp = result.getMetaData().getColumnType(i) == Types.TIMESTAMP;
-          row.add(
-              format(isTimestamp ? result.getObject(i, LocalDateTime.class) : result.getObject(i)));
-        }
-        rows.add(row);
-      }
-      return rows;
-    } catch (SQLException e) {
-      throw new SQLException(sql, e);
-    }
-  }
-
-  /** Numbers compare by value, since a group may show 1.0 or 1.00. Casts to text compare scales. */
-  private static String format(Object value) {
-    return switch (value) {
-      case null -> "NULL";
-      case Number number -> new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
-      case LocalDateTime time ->
-          time.toInstant(ZoneOffset.UTC).toString().replaceAll("(\\.\\d{3})Z", "$1000Z");
-      default -> value.toString();
-    };
-  }
-
-  private static List<ObjectNode> generateDocuments() {
-    Random random = new Random(FIRST_SEED);
-    List<ObjectNode> documents = new ArrayList<>();
-    for (int i = 0; i < DOCUMENT_COUNT; i++) {
-      long id = i == 1 ? (1L << 53) + 1 : i == 2 ? Long.MAX_VALUE : 3L * i;
-      ObjectNode document = generateRow(Table.HEADER, random).put("dossier_id", id);
-      for (Table collection : Table.COLLECTIONS) {
-        Attribute key = collection.attributes().getFirst();
-        ArrayNode items = document.putArray(collection.name());
-        double density = random.nextDouble();
-        for (String value : key.values()) {
-          if (random.nextDouble() < density) {
-            items.add(generateRow(collection, random).put(key.name(), value));
-          }
-        }
-      }
-      documents.add(document);
-    }
-    return documents;
-  }
-
-  private static ObjectNode generateRow(Table table, Random random) {
-    ObjectNode row = Json.createObject();
-    for (Attribute attribute : table.attributes()) {
-      String value = attribute.values().get(random.nextInt(attribute.values().size()));
-      row.put(attribute.name(), value.equals("null") ? null : value);
-    }
-    return row;
-  }
-
-  private static void loadSchema(String name, List<ObjectNode> documents) throws SQLException {
-    try (Statement create = postgres.createStatement()) {
-      create.execute("CREATE SCHEMA IF NOT EXISTS %s; SET search_path = %<s".formatted(name));
-    }
-    loadTable(Table.HEADER, documents);
-    for (Table collection : Table.COLLECTIONS) {
-      loadTable(collection, documents);
-    }
-  }
-
-  private static void loadTable(Table table, List<ObjectNode> documents) throws SQLException {
-    ArrayNode rows = Json.MAPPER.createArrayNode();
-    for (ObjectNode document : documents) {
-      for (JsonNode row :
-          table.isHeader() ? List.<JsonNode>of(document) : document.get(table.name())) {
-        rows.add(((ObjectNode) row).deepCopy().set("dossier_id", document.get("dossier_id")));
-      }
-    }
-    String columns =
-        table.attributes().stream()
-            .map(attribute -> attribute.name() + " " + attribute.getSqlType())
-            .collect(Collectors.joining(", "));
-    String key = table.isHeader() ? "" : ", " + table.attributes().getFirst().name();
-    try (Statement create = postgres.createStatement();
-        PreparedStatement insert =
-            postgres.prepareStatement(
-                "INSERT INTO %s SELECT * FROM json_populate_recordset(NULL::%<s, ?::json)"
-                    .formatted(table.name()))) {
-      create.execute(
-          "CREATE TABLE %s (dossier_id BIGINT, %s, PRIMARY KEY (dossier_id%s))"
-              .formatted(table.name(), columns, key));
-      insert.setString(1, rows.toString());
-      insert.execute();
-    }
+    systems.getFederation().getClient(0).sendQuery(sql).requireError(400, "UNSUPPORTED_QUERY");
   }
 }

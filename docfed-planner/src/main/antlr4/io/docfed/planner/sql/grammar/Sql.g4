@@ -17,9 +17,9 @@ query: with? term queryTail;
 // A subquery never starts with a parenthesis, so that two tokens distinguish it from an expression.
 subquery: (with term | select | values) queryTail;
 
-queryTail: union* (ORDER BY sortItem (',' sortItem)*)? (limit offset? | offset limit?)?;
+queryTail: setOperation* (ORDER BY sortItem (',' sortItem)*)? (limit offset? | offset limit?)?;
 
-union: UNION (ALL | DISTINCT)? term;
+setOperation: (UNION | INTERSECT | EXCEPT) (ALL | DISTINCT)? term;
 
 term: select | values | '(' query ')';
 
@@ -34,12 +34,23 @@ values: VALUES row (',' row)*;
 row: '(' expression (',' expression)* ')';
 
 select
-    : SELECT (DISTINCT | ALL)? selectItem (',' selectItem)*
+    : SELECT (DISTINCT (ON distinctOn=row)? | ALL)? selectItem (',' selectItem)*
       (FROM table join*)?
       (WHERE where=expression)?
-      (GROUP BY groupBy+=expression (',' groupBy+=expression)*)?
-      (HAVING having=expression)?
-    ;
+      (GROUP BY groupBy+=groupItem (',' groupBy+=groupItem)*)?
+    (HAVING having=expression)?
+    (WINDOW namedWindow (',' namedWindow)*)?
+  ;
+// ROLLUP and CUBE are parsed as calls.
+groupItem: '(' ')' | GROUPING SETS '(' groupItem (',' groupItem)* ')' | expression;
+
+namedWindow: identifier AS window;
+window
+  : '(' identifier? (PARTITION BY expression (',' expression)*)?
+    (ORDER BY sortItem (',' sortItem)*)? frame? ')'
+  ;
+frame: (ROWS | RANGE | GROUPS) (BETWEEN frameBound AND frameBound | frameBound);
+frameBound: CURRENT ROW | (UNBOUNDED | value) (PRECEDING | FOLLOWING);
 
 selectItem
     : qualifier? '*'                                 # allColumns
@@ -48,11 +59,14 @@ selectItem
 
 qualifier: (identifier '.')+;
 
-table: (qualifier? name=identifier | '(' query ')') (AS? alias=identifier columnNames?)?;
+table
+  : LATERAL? (qualifier? name=identifier | '(' query ')' | qualifier? functionName row)
+    (AS? alias=identifier columnNames?)?
+  ;
 
 join
     : (',' | CROSS JOIN) table
-    | (INNER | LEFT OUTER?)? JOIN table (ON expression | USING columnNames)
+    | (INNER | (LEFT | RIGHT | FULL) OUTER?)? JOIN table (ON expression | USING columnNames)
     ;
 
 sortItem: expression (ASC | DESC)? (NULLS (FIRST | LAST))?;
@@ -86,7 +100,8 @@ condition
 
 value
     : primary                                                                   # primaryValue
-    | value '::' type                                                           # postfixCast
+    | value '[' expression ']'                                                  # subscript
+  | value '::' type                                                           # postfixCast
     | operator=('+' | '-') value                                                # sign
     | value COLLATE identifier                                                  # collate
     | value AT TIME ZONE value                                                  # atTimeZone
@@ -109,7 +124,8 @@ primary
     | POSITION '(' value IN value ')'                                           # position
     | ARRAY ('[' (expression (',' expression)*)? ']' | '(' subquery ')')        # array
     | qualifier? functionName '(' (star='*' | arguments)? ')'
-        (FILTER '(' WHERE filter=expression ')')?                               # call
+        (WITHIN GROUP '(' ORDER BY sortItem ')')? (FILTER '(' WHERE filter=expression ')')?
+    (OVER (identifier | window))?                                           # call
     | qualifier? name=identifier                                                # column
     | '(' subquery ')'                                                          # scalarSubquery
     | '(' expression (',' expression)* ')'                                      # parenthesized
@@ -139,9 +155,9 @@ identifier: plainName | EXISTS | POSITION | VALUES;
 plainName
     : IDENTIFIER | QUOTED_IDENTIFIER
     | ANALYZE | AT | BY | ESCAPE | EXPLAIN | FILTER | FIRST | LAST | MATERIALIZED | NEXT | NULLS
-    | PRECISION | RECURSIVE | ROW | ROWS | TIME | UNKNOWN | VARYING | WITHOUT | ZONE
-    | YEAR | MONTH | DAY | HOUR | MINUTE | SECOND
-    ;
+    | PRECISION | RECURSIVE | ROW | ROWS | TIME | UNKNOWN | VARYING | WITHOUT | ZONE | YEAR | MONTH | DAY | HOUR | MINUTE | SECOND
+  | CURRENT | FOLLOWING | GROUPING | GROUPS | PARTITION | PRECEDING | RANGE | SETS | UNBOUNDED
+  ;
 
 // After AS, PostgreSQL accepts reserved words too.
 label
@@ -149,7 +165,8 @@ label
     | ALL | AND | ASC | CASE | DESC | END | FALSE | FROM | GROUP | IN | IS | LEFT | LIKE | LIMIT
     | NOT | NULL | OFFSET | ON | OR | ORDER | TRUE | WHEN
     | ANY | ARRAY | BOTH | LEADING | RIGHT | SOME | TRAILING | UNION
-    ;
+  | EXCEPT | FULL | INTERSECT | LATERAL | OVER | WINDOW | WITHIN
+  ;
 
 ALL: 'all'; ANALYZE: 'analyze'; AND: 'and'; AS: 'as'; ASC: 'asc'; BETWEEN: 'between'; BY: 'by';
 CASE: 'case'; CAST: 'cast'; COLLATE: 'collate'; CROSS: 'cross'; DESC: 'desc'; DISTINCT: 'distinct';
@@ -166,3 +183,7 @@ YEAR: 'year'; MONTH: 'month'; DAY: 'day'; HOUR: 'hour'; MINUTE: 'minute'; SECOND
 ANY: 'any'; ARRAY: 'array'; AT: 'at'; BOTH: 'both'; LEADING: 'leading';
 MATERIALIZED: 'materialized'; POSITION: 'position'; RECURSIVE: 'recursive'; RIGHT: 'right';
 SOME: 'some'; TRAILING: 'trailing'; UNION: 'union'; VALUES: 'values';
+CURRENT: 'current'; EXCEPT: 'except'; FOLLOWING: 'following'; FULL: 'full'; GROUPING: 'grouping';
+GROUPS: 'groups'; INTERSECT: 'intersect'; LATERAL: 'lateral'; OVER: 'over'; PARTITION: 'partition';
+PRECEDING: 'preceding'; RANGE: 'range'; SETS: 'sets'; UNBOUNDED: 'unbounded'; WINDOW: 'window';
+WITHIN: 'within';

@@ -1,4 +1,4 @@
-package io.docfed.mediator.query;
+package io.docfed.mediator.operator;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.read.QueryContext;
@@ -7,26 +7,40 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.expression.UnknownValue;
 import io.docfed.model.expression.WorkMeter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The memory, spill files and scheduling of one query's operators. For one thread at a time. */
-final class OperatorContext implements AutoCloseable {
+public final class OperatorContext implements AutoCloseable {
   private static final long RESERVATION_BYTES = 256 << 10;
   private static final int WORK_PER_ROW = 256;
 
   private final QueryContext query;
   private final SpillSettings settings;
-  private final boolean allowPartial;
+  private final @Nullable OperatorContext parent;
+  private final List<Runnable> closeListeners = new ArrayList<>(0);
+  private boolean allowPartial;
   private final WorkMeter meter;
   private final Set<SpillFile> openFiles = new HashSet<>();
   private long usedBytes;
   private long reservedBytes;
   private long spilledBytes;
 
-  OperatorContext(QueryContext query, SpillSettings settings, boolean allowPartial) {
+  public OperatorContext(QueryContext query, SpillSettings settings, boolean allowPartial) {
+    this(query, settings, allowPartial, null);
+  }
+
+  private OperatorContext(
+      QueryContext query,
+      SpillSettings settings,
+      boolean allowPartial,
+      @Nullable OperatorContext parent) {
+    this.parent = parent;
     this.query = query;
     this.settings = settings;
     this.allowPartial = allowPartial;
@@ -34,26 +48,50 @@ final class OperatorContext implements AutoCloseable {
   }
 
   /** Returns a context of the same query that fails on any unreachable source. */
-  OperatorContext createStrictChild() {
-    return new OperatorContext(query, settings, false);
+  public OperatorContext createStrictChild() {
+    return new OperatorContext(query, settings, false, this);
   }
 
-  WorkMeter getMeter() {
+  /** Runs a task in a context of its own, which frees whatever its unfinished operators hold. */
+  <T> T runInChild(Function<OperatorContext, T> task) {
+    OperatorContext child = new OperatorContext(query, settings, allowPartial, this);
+    try (child) {
+      return child.meter.runMetered(() -> task.apply(child));
+    } finally {
+      meter.addWork(child.meter.getSliceWork());
+    }
+  }
+
+  /** From now on any unreachable source is a failure. */
+  public void forbidPartial() {
+    allowPartial = false;
+  }
+
+  public void addCloseListener(Runnable listener) {
+    closeListeners.add(listener);
+  }
+
+  /** Returns how many ids the query has exchanged with sources and views. */
+  long getProcessedIdCount() {
+    return query.getProcessedIdCount();
+  }
+
+  public WorkMeter getMeter() {
     return meter;
   }
 
-  long getOperatorMemoryBytes() {
+  public long getOperatorMemoryBytes() {
     return settings.operatorMemoryBytes();
   }
 
   /** Counts a unit of work, so that a long computation sees its deadline and yields its lane. */
-  void countRow() {
+  public void countRow() {
     meter.addWork(WORK_PER_ROW);
   }
 
   /** Like {@link #countRow}, for a tuple that is compared, hashed or copied. Returns its size. */
   @CanIgnoreReturnValue
-  long countTuple(@Nullable Object[] tuple) {
+  public long countTuple(@Nullable Object[] tuple) {
     long byteCount = SqlValues.estimateTupleBytes(tuple);
     meter.addWork(WORK_PER_ROW + byteCount);
     return byteCount;
@@ -63,7 +101,7 @@ final class OperatorContext implements AutoCloseable {
    * Marks the answer as partial, or rethrows the failure if that is not allowed or not its cause.
    */
   @CanIgnoreReturnValue
-  UnknownValue markPartialOrRethrow(DocfedException failure) {
+  public UnknownValue markPartialOrRethrow(DocfedException failure) {
     if (!allowPartial || failure.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
       throw failure;
     }
@@ -72,7 +110,7 @@ final class OperatorContext implements AutoCloseable {
   }
 
   /** Accounts for a change in heap use. The governor is notified only of large steps. */
-  void changeMemory(long byteCount) {
+  public void changeMemory(long byteCount) {
     usedBytes += byteCount;
     long difference = usedBytes - reservedBytes;
     if (difference > RESERVATION_BYTES) {
@@ -85,7 +123,7 @@ final class OperatorContext implements AutoCloseable {
   }
 
   /** Writes the tuples to a temporary file. */
-  SpillFile spill(Iterator<@Nullable Object[]> tuples) {
+  public SpillFile spill(Iterator<@Nullable Object[]> tuples) {
     SpillFile file = createSpillFile();
     while (tuples.hasNext()) {
       @Nullable Object[] tuple = tuples.next();
@@ -97,26 +135,28 @@ final class OperatorContext implements AutoCloseable {
   }
 
   /** The file is deleted with this context at the latest. */
-  SpillFile createSpillFile() {
+  public SpillFile createSpillFile() {
     SpillFile file = new SpillFile(settings.directory());
     openFiles.add(file);
     return file;
   }
 
-  void addSpilledBytes(long byteCount) {
+  public void addSpilledBytes(long byteCount) {
     spilledBytes += byteCount;
-    if (spilledBytes > settings.maxSpillBytes()) {
+    if (parent != null) {
+      parent.addSpilledBytes(byteCount);
+    } else if (byteCount > 0 && spilledBytes > settings.maxSpillBytes()) {
       throw new DocfedException(
           ErrorCode.LIMIT_EXCEEDED,
-          "the query's sorts and groupings need more than "
+          "the query's sorts, joins and groupings need more than "
               + settings.maxSpillBytes()
               + " bytes of disk");
     }
   }
 
-  void delete(SpillFile file) {
+  public void delete(SpillFile file) {
     if (openFiles.remove(file)) {
-      spilledBytes -= file.getByteCount();
+      addSpilledBytes(-file.getByteCount());
       file.close();
     }
   }
@@ -129,5 +169,8 @@ final class OperatorContext implements AutoCloseable {
     }
     openFiles.forEach(SpillFile::close);
     openFiles.clear();
+    addSpilledBytes(-spilledBytes);
+    closeListeners.forEach(Runnable::run);
+    closeListeners.clear();
   }
 }

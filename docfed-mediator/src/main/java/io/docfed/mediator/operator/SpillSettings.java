@@ -1,4 +1,4 @@
-package io.docfed.mediator.query;
+package io.docfed.mediator.operator;
 
 import java.nio.file.Path;
 

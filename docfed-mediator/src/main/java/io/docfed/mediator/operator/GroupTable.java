@@ -1,8 +1,11 @@
-package io.docfed.mediator.query;
+package io.docfed.mediator.operator;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Lists;
 import io.docfed.model.expression.Accumulator;
 import io.docfed.model.expression.AggregateFunction;
+import io.docfed.model.expression.OrderedSets;
+import io.docfed.model.expression.RowValue;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.expression.UnknownValue;
 import io.docfed.planner.logical.Grouping;
@@ -22,10 +25,13 @@ import org.jspecify.annotations.Nullable;
  * Hash aggregation in bounded memory. For one use.
  *
  * <p>Once the table is full it admits no new group, no new DISTINCT value and no text. Those go to
- * an external sort as (keys, aggregate index, value), and are aggregated at the end in key order,
+ * an external sort, as do all values of a percentile, and are aggregated at the end in key order,
  * together with the group's state in the table. So no accumulator is ever written to disk.
+ *
+ * <p>An entry of that sort is the keys, the aggregate's index, and then either a value that must be
+ * sorted, or the number of its arrival and the value.
  */
-final class GroupTable {
+public final class GroupTable {
   private static final int GROUP_BYTES = 160;
   private static final int ACCUMULATOR_BYTES = 96;
   private static final int SET_ENTRY_BYTES = 48;
@@ -37,8 +43,9 @@ final class GroupTable {
   private final ExternalSorter overflow;
   private long tableBytes;
   private boolean hasBeenFull;
+  private long overflowCount;
 
-  GroupTable(OperatorContext context, int keyCount, List<Grouping.Aggregate> aggregates) {
+  public GroupTable(OperatorContext context, int keyCount, List<Grouping.Aggregate> aggregates) {
     this.context = context;
     this.keyCount = keyCount;
     this.aggregates = aggregates;
@@ -50,9 +57,9 @@ final class GroupTable {
   }
 
   /** Adds a row: the keys, then each aggregate's argument. A missing argument counts as NULL. */
-  void add(@Nullable Object[] row) {
+  public void add(@Nullable Object[] row) {
     long rowBytes = context.countTuple(row);
-    List<@Nullable Object> key = getHashKey(row);
+    List<@Nullable Object> key = Tuples.toHashKey(row, keyCount);
     Group group = groups.get(key);
     if (group == null && !isFull()) {
       group = new Group(row);
@@ -73,7 +80,7 @@ final class GroupTable {
   }
 
   /** Returns each group's keys and results, in no particular order. */
-  Iterator<@Nullable Object[]> finish() {
+  public Iterator<@Nullable Object[]> finish() {
     Iterator<@Nullable Object[]> overflowed =
         TupleOrder.createAscending(keyCount).mapRuns(overflow.finish(), this::aggregateOverflow);
     return new AbstractIterator<>() {
@@ -98,19 +105,34 @@ final class GroupTable {
 
   private Iterator<@Nullable Object[]> aggregateOverflow(Iterator<@Nullable Object[]> entries) {
     @Nullable Object[] entry = entries.next();
-    Group stored = groups.remove(getHashKey(entry));
+    Group stored = groups.remove(Tuples.toHashKey(entry, keyCount));
     Group group = stored == null ? new Group(entry) : stored;
     Comparator<@Nullable Object[]> order = TupleOrder.createAscending(keyCount + 2);
     boolean isDuplicate = false;
     long initialBytes = tableBytes;
+    Map<Integer, RowBuffer> orderedSets = new HashMap<>();
     while (true) {
       int index = Math.toIntExact((Long) Objects.requireNonNull(entry[keyCount]));
-      if (index >= 0 && !(isDuplicate && aggregates.get(index).distinct())) {
-        group.accumulate(index, entry[keyCount + 1]);
+      if (index >= 0 && aggregates.get(index).function().isOrderedSet()) {
+        orderedSets
+            .computeIfAbsent(index, _ -> new RowBuffer(context))
+            .append(Arrays.copyOfRange(entry, keyCount + 1, entry.length));
+      } else if (index >= 0 && !(isDuplicate && aggregates.get(index).distinct())) {
+        group.accumulate(index, entry[entry.length - 1]);
       }
       if (!entries.hasNext()) {
         addTableBytes(initialBytes - tableBytes);
-        return Collections.<@Nullable Object[]>singleton(group.toTuple()).iterator();
+        @Nullable Object[] tuple = group.toTuple();
+        orderedSets.forEach(
+            (i, values) -> {
+              tuple[keyCount + i] =
+                  OrderedSets.compute(
+                      aggregates.get(i).function(),
+                      Lists.transform(
+                          values, value -> (RowValue) Objects.requireNonNull(value[0])));
+              values.clear();
+            });
+        return Collections.<@Nullable Object[]>singleton(tuple).iterator();
       }
       @Nullable Object[] previous = entry;
       entry = entries.next();
@@ -119,19 +141,16 @@ final class GroupTable {
   }
 
   /** The index -1 records only that the group exists. */
-  private void addOverflow(@Nullable Object[] row, long aggregateIndex, @Nullable Object value) {
-    @Nullable Object[] entry = Arrays.copyOf(row, keyCount + 2);
-    entry[keyCount] = aggregateIndex;
-    entry[keyCount + 1] = value;
+  private void addOverflow(@Nullable Object[] row, int aggregateIndex, @Nullable Object value) {
+    boolean isSorted =
+        aggregateIndex < 0
+            || aggregates.get(aggregateIndex).distinct()
+            || aggregates.get(aggregateIndex).function().isOrderedSet();
+    @Nullable Object[] entry = Arrays.copyOf(row, keyCount + (isSorted ? 2 : 3));
+    entry[keyCount] = (long) aggregateIndex;
+    entry[keyCount + 1] = overflowCount++;
+    entry[entry.length - 1] = value;
     overflow.add(entry);
-  }
-
-  private List<@Nullable Object> getHashKey(@Nullable Object[] row) {
-    @Nullable Object[] key = new Object[keyCount];
-    for (int i = 0; i < keyCount; i++) {
-      key[i] = SqlValues.toHashKey(row[i]);
-    }
-    return Arrays.asList(key);
   }
 
   private boolean isFull() {
@@ -157,8 +176,11 @@ final class GroupTable {
           i -> new Accumulator(aggregates.get(i).function(), aggregates.get(i).slot().type()));
     }
 
-    /** Returns false if the value would exceed the table's memory limit. */
+    /** Returns false if the value must be sorted, or would exceed the table's memory limit. */
     boolean tryAdd(int index, Object value) {
+      if (aggregates.get(index).function().isOrderedSet()) {
+        return false;
+      }
       if (aggregates.get(index).distinct()) {
         Set<@Nullable Object> seen = distinctValues.computeIfAbsent(index, _ -> new HashSet<>());
         Object normalized = SqlValues.toHashKey(value);
@@ -182,6 +204,7 @@ final class GroupTable {
      */
     private static boolean isRetained(Grouping.Aggregate aggregate, Object value) {
       return aggregate.function() == AggregateFunction.STRING_AGG
+          || aggregate.function() == AggregateFunction.ARRAY_AGG
           || (aggregate.function() != AggregateFunction.COUNT
               && SqlValues.estimateBytes(value) > 2 * ACCUMULATOR_BYTES);
     }

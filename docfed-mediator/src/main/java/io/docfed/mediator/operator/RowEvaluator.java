@@ -1,4 +1,4 @@
-package io.docfed.mediator.query;
+package io.docfed.mediator.operator;
 
 import com.google.common.collect.AbstractIterator;
 import io.docfed.model.DocfedException;
@@ -20,19 +20,34 @@ import org.jspecify.annotations.Nullable;
  * Converts between tuples and the rows that expressions read. A source of rows is a supplier that
  * binds the evaluation context or the slots to its next row, and returns false at its end.
  */
-record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, OperatorContext context) {
+public record RowEvaluator(
+    @Nullable Object[] slots, EvaluationContext values, OperatorContext context) {
   private static final int MAX_ROW_BYTES = 32 << 20;
 
+  /** Returns an evaluator over its own copy of the slots. */
+  static RowEvaluator create(@Nullable Object[] slots, OperatorContext context) {
+    @Nullable Object[] copy = slots.clone();
+    return new RowEvaluator(copy, new EvaluationContext(copy), context);
+  }
+
+  /** Writes the tuple's leading values into the target slots. */
+  void setRow(@Nullable Object[] tuple, List<Parameter> targets) {
+    for (int i = 0; i < targets.size(); i++) {
+      slots[targets.get(i).index()] = tuple[i];
+    }
+  }
+
+  boolean isTrue(Expression condition) {
+    return evaluate(condition) instanceof Boolean value && value;
+  }
+
   /** Returns a source of rows that writes each tuple for which condition holds into the slots. */
-  BooleanSupplier bind(
+  public BooleanSupplier bind(
       Iterator<@Nullable Object[]> tuples, List<Parameter> targets, Expression condition) {
     return () -> {
       while (tuples.hasNext()) {
-        @Nullable Object[] tuple = tuples.next();
-        for (int i = 0; i < tuple.length; i++) {
-          slots[targets.get(i).index()] = tuple[i];
-        }
-        if (evaluate(condition) instanceof Boolean isTrue && isTrue) {
+        setRow(tuples.next(), targets);
+        if (isTrue(condition)) {
           return true;
         }
       }
@@ -44,7 +59,7 @@ record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, Operator
    * Evaluates the expressions for each row. In a partial answer a value may be unknown, and a row
    * is omitted if one of its first keyCount values is.
    */
-  Iterator<@Nullable Object[]> project(
+  public Iterator<@Nullable Object[]> project(
       BooleanSupplier rows, List<Expression> expressions, int keyCount) {
     return new AbstractIterator<>() {
       private long textBytes;
@@ -58,7 +73,7 @@ record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, Operator
           boolean hasKeys = true;
           for (int i = 0; i < tuple.length && hasKeys; i++) {
             Object value = evaluate(expressions.get(i));
-            if (value instanceof String || value instanceof RowValue) {
+            if (value instanceof String || value instanceof RowValue || value instanceof List) {
               reserveTextBytes(SqlValues.estimateBytes(value));
             }
             tuple[i] = value;
@@ -80,7 +95,7 @@ record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, Operator
     };
   }
 
-  /** Returns the values of a row of constants. */
+  /** Returns the values of expressions over the slots. */
   List<@Nullable Object> evaluateAll(List<Expression> constants) {
     List<@Nullable Object> row = new ArrayList<>(constants.size());
     long byteCount = 0;
@@ -101,7 +116,7 @@ record RowEvaluator(@Nullable Object[] slots, EvaluationContext values, Operator
   }
 
   /** Returns an UnknownValue if a partial answer lacks the data. */
-  private @Nullable Object evaluate(Expression expression) {
+  @Nullable Object evaluate(Expression expression) {
     try {
       return Interpreter.evaluate(expression, values);
     } catch (DocfedException e) {

@@ -1,6 +1,7 @@
-package io.docfed.mediator.query;
+package io.docfed.mediator.operator;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.io.RecordSpool;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -9,30 +10,54 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A temporary file of tuples or other records. */
-final class SpillFile implements AutoCloseable {
+public final class SpillFile implements AutoCloseable {
   private static final int CHUNK_BYTES = 32 << 10;
 
   private final RecordSpool tuples;
   private long tupleCount;
 
-  SpillFile(Path directory) {
+  public SpillFile(Path directory) {
     tuples = new RecordSpool(directory, CHUNK_BYTES);
   }
 
   /** Returns the number of bytes written. */
-  int append(@Nullable Object[] tuple) {
+  public int append(@Nullable Object[] tuple) {
     tupleCount++;
     return appendRecord(output -> SqlValueCodec.writeAll(output, tuple));
   }
 
+  /** Appends tuples that {@link #readBlock} reads together. Returns the number of bytes written. */
+  @CanIgnoreReturnValue
+  public int appendBlock(List<@Nullable Object[]> block) {
+    return appendRecord(
+        output -> {
+          output.writeVarLong(block.size());
+          block.forEach(tuple -> SqlValueCodec.writeAll(output, tuple));
+        });
+  }
+
+  public List<@Nullable Object[]> readBlock(long offset) {
+    return readRecordAt(
+        offset,
+        input -> {
+          List<@Nullable Object[]> block = new ArrayList<>();
+          for (int count = input.readVarInt(); count > 0; count--) {
+            block.add(SqlValueCodec.readAll(input));
+          }
+          return block;
+        });
+  }
+
   /** Like {@link #append}, for a file that is read only by {@link #readRecordAt}. */
-  int appendRecord(Consumer<ByteWriter> encoder) {
+  public int appendRecord(Consumer<ByteWriter> encoder) {
     long previousByteCount = getByteCount();
     try {
       tuples.appendRecord(encoder);
@@ -42,7 +67,7 @@ final class SpillFile implements AutoCloseable {
     return (int) (getByteCount() - previousByteCount);
   }
 
-  <T> T readRecordAt(long offset, Function<ByteReader, T> decoder) {
+  public <T> T readRecordAt(long offset, Function<ByteReader, T> decoder) {
     try {
       return tuples.readRecordAt(offset, decoder);
     } catch (IOException e) {
@@ -50,7 +75,7 @@ final class SpillFile implements AutoCloseable {
     }
   }
 
-  void flush() {
+  public void flush() {
     try {
       tuples.flush();
     } catch (IOException e) {
@@ -58,11 +83,11 @@ final class SpillFile implements AutoCloseable {
     }
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return tuples.getByteCount();
   }
 
-  Iterator<@Nullable Object[]> read() {
+  public Iterator<@Nullable Object[]> read() {
     RecordSpool.Reader reader = tuples.openReader();
     return new AbstractIterator<>() {
       private long remainingCount = tupleCount;

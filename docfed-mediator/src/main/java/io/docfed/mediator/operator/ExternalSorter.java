@@ -1,4 +1,4 @@
-package io.docfed.mediator.query;
+package io.docfed.mediator.operator;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts tuples in bounded memory, by merging sorted runs from disk. For one use. */
-final class ExternalSorter {
+public final class ExternalSorter {
   private static final int MERGE_WIDTH = 32;
   private static final int MIN_MERGE_WIDTH = 4;
   private static final int MIN_TRIM_SIZE = 256;
@@ -30,13 +30,14 @@ final class ExternalSorter {
   private @Nullable Object @Nullable [] threshold;
 
   /** Only the first neededCount tuples of the result are guaranteed. */
-  ExternalSorter(OperatorContext context, Comparator<@Nullable Object[]> order, long neededCount) {
+  public ExternalSorter(
+      OperatorContext context, Comparator<@Nullable Object[]> order, long neededCount) {
     this.context = context;
     this.order = order;
     this.limit = Math.clamp(neededCount, 1, Integer.MAX_VALUE);
   }
 
-  void add(@Nullable Object[] tuple) {
+  public void add(@Nullable Object[] tuple) {
     long tupleBytes = context.countTuple(tuple);
     if (threshold != null && order.compare(tuple, threshold) > 0) {
       return;
@@ -56,7 +57,7 @@ final class ExternalSorter {
   }
 
   /** Returns the sorted tuples. Reading the last one frees the sorter's memory and files. */
-  Iterator<@Nullable Object[]> finish() {
+  public Iterator<@Nullable Object[]> finish() {
     sortBuffer();
     List<SpillFile> runs = runsByLevel.stream().flatMap(List::stream).toList();
     setBufferBytes(bufferBytes + runs.size() * maxTupleBytes);
@@ -68,11 +69,16 @@ final class ExternalSorter {
           context.countRow();
           return merged.next();
         }
-        runs.forEach(context::delete);
-        setBufferBytes(0);
+        discard();
         return endOfData();
       }
     };
+  }
+
+  /** Frees the sorter's memory and files. */
+  public void discard() {
+    runsByLevel.forEach(runs -> runs.forEach(context::delete));
+    setBufferBytes(0);
   }
 
   private void sortBuffer() {

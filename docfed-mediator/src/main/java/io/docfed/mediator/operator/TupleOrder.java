@@ -1,4 +1,4 @@
-package io.docfed.mediator.query;
+package io.docfed.mediator.operator;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -13,9 +13,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Orders tuples by their leading values. */
-record TupleOrder(List<SortKey> keys) implements Comparator<@Nullable Object[]> {
+public record TupleOrder(List<SortKey> keys) implements Comparator<@Nullable Object[]> {
   /** Returns the ascending order of the first keyCount values. */
-  static TupleOrder createAscending(int keyCount) {
+  public static TupleOrder createAscending(int keyCount) {
     return new TupleOrder(Collections.nCopies(keyCount, SortKey.of(Expression.TRUE, false)));
   }
 
@@ -34,7 +34,7 @@ record TupleOrder(List<SortKey> keys) implements Comparator<@Nullable Object[]> 
    * Applies a blocking operator to each run of adjacent tuples that are equal in this order, and
    * concatenates the results lazily. The operator must consume its whole input.
    */
-  Iterator<@Nullable Object[]> mapRuns(
+  public Iterator<@Nullable Object[]> mapRuns(
       Iterator<@Nullable Object[]> tuples, UnaryOperator<Iterator<@Nullable Object[]>> operator) {
     PeekingIterator<@Nullable Object[]> input = Iterators.peekingIterator(tuples);
     return new AbstractIterator<>() {
