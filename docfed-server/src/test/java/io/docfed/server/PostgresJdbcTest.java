@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.postgresql.util.PGobject;
 
 class PostgresJdbcTest extends JdbcTestBase {
   @Test
@@ -64,6 +65,24 @@ class PostgresJdbcTest extends JdbcTestBase {
       assertThat(rows.getString("reviews"))
           .isEqualTo("[{\"review_number\":1,\"verdict\":\"BAD\"}]");
       assertThat(readColumn(rows, 1)).containsExactly("153", "123");
+    }
+  }
+
+  @Test
+  void ignoresThePaddingOfABpcharParameter() throws SQLException {
+    for (String condition : List.of("= ?", "= ANY(?)")) {
+      PreparedStatement search =
+          connection.prepareStatement(
+              "SELECT order_id FROM orders WHERE order_id = 3 AND customer " + condition);
+      PGobject padded = new PGobject();
+      padded.setType("bpchar");
+      padded.setValue("c3  ");
+      search.setObject(
+          1,
+          condition.contains("ANY")
+              ? connection.createArrayOf("bpchar", new String[] {"c3  "})
+              : padded);
+      assertThat(readColumn(search.executeQuery(), 1)).as(condition).containsExactly("3");
     }
   }
 

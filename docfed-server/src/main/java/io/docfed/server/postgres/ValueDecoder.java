@@ -41,6 +41,7 @@ record ValueDecoder(ZoneId zone) {
   private Object parseScalar(PostgresType type, String text) {
     return switch (type) {
       case UUID -> normalizeUuid(text);
+      case BPCHAR -> trimPadding(text);
       case TIMESTAMPTZ -> TimeZones.cast(text, type.getDataType(), zone);
       default -> SqlValues.cast(text, type.getDataType());
     };
@@ -48,7 +49,8 @@ record ValueDecoder(ZoneId zone) {
 
   static Object decodeBinary(PostgresType type, byte[] bytes) {
     if (type.getDataType().isText() && type != PostgresType.UUID && !type.isArray()) {
-      return decodeString(bytes);
+      String text = decodeString(bytes);
+      return type == PostgresType.BPCHAR ? trimPadding(text) : text;
     }
     ByteBuffer input = ByteBuffer.wrap(bytes);
     try {
@@ -116,6 +118,11 @@ record ValueDecoder(ZoneId zone) {
       elements.add(length == ValueEncoder.NULL_LENGTH ? null : decodeBinary(elementType, bytes));
     }
     return elements;
+  }
+
+  /** PostgreSQL drops the trailing spaces of a character(n) value when it converts it to text. */
+  private static String trimPadding(String text) {
+    return CharMatcher.is(' ').trimTrailingFrom(text);
   }
 
   /** Returns the lowercase form with four hyphens, of any form that PostgreSQL accepts. */

@@ -115,11 +115,13 @@ final class ChangeStatements {
   }
 
   /**
-   * Returns, for each changed table, the statement that adjusts its checksum by the changed rows as
-   * they are then. A write subtracts them before all its changes, and adds them afterwards.
+   * Returns one statement for each changed table.
+   *
+   * @param statementWriter receives a FROM clause with the changed rows {@code t}, as they are when
+   *     its statement runs
    */
-  List<Sql> listChecksumUpdates(
-      List<DocumentChange> changes, BiFunction<MappedTable, Sql, Sql> adjustment) {
+  List<Sql> mapChangedRows(
+      List<DocumentChange> changes, BiFunction<MappedTable, Sql, Sql> statementWriter) {
     List<Sql> statements = new ArrayList<>();
     for (MappedTable table : tables) {
       Set<List<@Nullable String>> keys = new LinkedHashSet<>();
@@ -140,7 +142,7 @@ final class ChangeStatements {
                 bindRows(table.listKeyColumns(), List.copyOf(keys)),
                 table.getSqlName(),
                 matchKey(table));
-        statements.add(adjustment.apply(table, rows));
+        statements.add(statementWriter.apply(table, rows));
       }
     }
     return statements;

@@ -203,8 +203,9 @@ final class Database implements AutoCloseable {
   /** Like {@link #translateError}, but a value or a row that a table refuses is INVALID_REQUEST. */
   static DocfedException translateWriteError(PostgresSettings settings, SQLException error) {
     String state = Objects.toString(error.getSQLState(), "");
-    // Data, constraint, size limit, and an exception from a trigger, which may choose any state.
-    return Stream.of("22", "23", "54", "P0").anyMatch(state::startsWith) || isRaised(error)
+    // Data, constraint, size limit, an identity column, and an exception from a trigger, which may
+    // choose any state.
+    return Stream.of("22", "23", "54", "428C9", "P0").anyMatch(state::startsWith) || isRaised(error)
         ? new DocfedException(
             ErrorCode.INVALID_REQUEST,
             "source %s refuses the data: %s".formatted(settings.getSource(), describe(error)))

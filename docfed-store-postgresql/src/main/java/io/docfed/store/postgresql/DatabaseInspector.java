@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drafts a federation file from a database's catalog, and reads no rows.
+ * Drafts a federation file from a database's catalog. {@link TypeProposal} chooses the types.
  *
  * <p>One table is the header. A table that refers to its key, and is unique on that reference and
  * one more column, is a collection. A column that starts an index gets the filters that it serves.
@@ -182,7 +182,7 @@ public final class DatabaseInspector {
             .flatMap(List::stream)
             .filter(column -> !column.equals(reference))
             .map(column -> Objects.requireNonNull(table.columns().get(column)))
-            .filter(column -> findType(column).isPresent())
+            .filter(TypeProposal::supportsColumn)
             .findFirst();
     // Without a foreign key, a unique column of the identity's name is the table's own id.
     boolean isOwnId =
@@ -204,33 +204,40 @@ public final class DatabaseInspector {
 
   /** Returns the type of each field, and records the fragment's mapping and filters. */
   private Map<String, String> draftFragment(
-      String name, CatalogTable table, String identity, @Nullable CatalogColumn key) {
+      String name, CatalogTable table, String identity, @Nullable CatalogColumn key)
+      throws SQLException {
+    Map<String, TypeProposal> proposals = TypeProposal.proposeTypes(connection, table);
+    List<TriggerAssignment> assignments = TriggerAssignment.listAll(connection, table);
     Map<String, String> types = new LinkedHashMap<>();
     Map<String, String> columnNames = new LinkedHashMap<>();
     for (CatalogColumn column :
         Stream.concat(Stream.ofNullable(key), table.columns().values().stream())
             .distinct()
             .toList()) {
-      Optional<DataType> type = findType(column);
+      TypeProposal proposal = proposals.get(column.name());
       String field = toGlobalName(column.name());
       if (column.name().equals(identity)) {
         continue;
       }
-      if (type.isEmpty() || types.containsKey(field)) {
+      if (proposal == null || types.containsKey(field)) {
         notes.add(
             "Left out column %s.%s of type %s.".formatted(name, column.name(), column.sqlType()));
         continue;
       }
       boolean nullable = column.nullable() && !column.equals(key);
-      types.put(field, type.get() + (nullable ? "?" : ""));
+      types.put(field, proposal.type() + (nullable ? "?" : ""));
       if (!field.equals(column.name())) {
         columnNames.put(field, column.name());
       }
-      addNotes(name, column, type.get());
-      if (table.isIndexed(column.name())) {
+      addNotes(name, column, proposal);
+      assignments.stream()
+          .filter(assignment -> assignment.columnName().equals(column.name()))
+          .forEach(
+              assignment -> notes.add("Without read_only, " + assignment.describeProblem() + "."));
+      if (table.isIndexed(column.name()) && !proposal.isFallback()) {
         addFilters(
             key == null ? field : toGlobalName(name) + "." + field,
-            type.get(),
+            proposal.type(),
             key == null && !nullable);
       }
     }
@@ -240,12 +247,11 @@ public final class DatabaseInspector {
     return types;
   }
 
-  private void addNotes(String tableName, CatalogColumn column, DataType type) {
-    if (type.kind() == DataType.Kind.DECIMAL
-        && (column.modifier() < 0 || column.getPrecision() != type.precision())) {
-      notes.add(
-          "Check that every value of %s.%s fits %s.".formatted(tableName, column.name(), type));
-    } else if (column.hasType("timestamp")) {
+  private void addNotes(String tableName, CatalogColumn column, TypeProposal proposal) {
+    if (proposal.note() != null) {
+      notes.add("Column %s.%s %s.".formatted(tableName, column.name(), proposal.note()));
+    }
+    if (column.hasType("timestamp") && !proposal.isFallback()) {
       notes.add(
           "Set store.options.time_zone to the zone of %s.%s, such as UTC."
               .formatted(tableName, column.name()));
@@ -258,28 +264,6 @@ public final class DatabaseInspector {
       kinds.add("top_k");
     }
     kinds.forEach(kind -> filters.computeIfAbsent(kind, _ -> new ArrayList<>()).add(field));
-  }
-
-  private static Optional<DataType> findType(CatalogColumn column) {
-    int maxPrecision = DataType.MAX_STORED_PRECISION;
-    return Optional.ofNullable(
-        switch (column.typeName()) {
-          case "bool" -> DataType.BOOLEAN;
-          case "int2", "int4" -> DataType.INTEGER;
-          case "int8" -> DataType.BIGINT;
-          case "numeric", "float4", "float8" -> {
-            int precision =
-                column.modifier() < 0
-                    ? maxPrecision
-                    : Math.min(column.getPrecision(), maxPrecision);
-            yield DataType.decimal(
-                precision, column.modifier() < 0 ? 6 : Math.clamp(column.getScale(), 0, precision));
-          }
-          case "date" -> DataType.DATE;
-          case "timestamp", "timestamptz" -> DataType.TIMESTAMP;
-          case "text", "varchar", "bpchar", "citext", "uuid" -> DataType.VARCHAR;
-          default -> column.enumLabels().isEmpty() ? null : DataType.VARCHAR;
-        });
   }
 
   /** Converts a name such as {@code Sales.OrderLines} to {@code sales_order_lines}. */

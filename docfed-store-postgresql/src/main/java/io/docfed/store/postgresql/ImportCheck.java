@@ -51,6 +51,11 @@ final class ImportCheck {
    *     tried after each other staged import, which may commit first
    */
   boolean checkAttachable(String importId) throws SQLException {
+    if (!StagedLoads.isCopy(importId)) {
+      for (MappedTable table : tables) {
+        UnguardedPartitions.refuseAny(settings, table).execute(connection);
+      }
+    }
     boolean hasConstraints = new ConstrainedValues(connection, loads, tables).hasConstraints();
     boolean hasTriggers =
         OwnerRules.readDependence(connection, tables) == ChangeDependence.ARBITRARY;
@@ -86,7 +91,7 @@ final class ImportCheck {
 
   private boolean hasRefusingObjects() throws SQLException {
     for (MappedTable table : tables) {
-      if (!StagedLoads.listGeneratedColumns(connection, table).isEmpty()) {
+      if (!table.listGeneratedColumns().isEmpty()) {
         return true;
       }
     }

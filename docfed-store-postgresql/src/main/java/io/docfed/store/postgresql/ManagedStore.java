@@ -381,7 +381,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   private List<Sql> listSequenceUpdates(StoreWrite write) {
     OwnerSequences sequences = tables.getBinding().sequences();
     return new ChangeStatements(settings, sequences.listTables())
-        .listChecksumUpdates(write.changes(), sequences::formatAdvance);
+        .mapChangedRows(write.changes(), sequences::formatAdvance);
   }
 
   private List<Sql> listStatements(DocumentChange change) {
@@ -391,7 +391,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   private List<Sql> listChecksumUpdates(
       StoreWrite write, BiFunction<TableChecksums, Sql, Sql> adjustment) {
     return new ChangeStatements(settings, tables.list())
-        .listChecksumUpdates(
+        .mapChangedRows(
             write.changes(),
             (table, rows) -> adjustment.apply(tables.createChecksums(table), rows));
   }
@@ -474,6 +474,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
             : OwnerRules.formatConstraintCheck(connection);
     for (DocumentChange change : changes) {
       List<Sql> statements = new ArrayList<>(listStatements(change));
+      statements.addAll(listPartitionChecks(change));
       statements.add(constraintCheck);
       values.addAll(constrained.listRemoved(change));
       executeAll(connection, statements);
@@ -486,6 +487,14 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   public List<WriteRule> listWriteRules(Deadline deadline) {
     return database.call(
         deadline, connection -> WriteRuleReader.readRules(connection, tables.list()));
+  }
+
+  private List<Sql> listPartitionChecks(DocumentChange change) {
+    List<MappedTable> partitioned =
+        tables.list().stream().filter(table -> table.getCatalog().isPartitioned()).toList();
+    return new ChangeStatements(settings, partitioned)
+        .mapChangedRows(
+            List.of(change), (_, rows) -> UnguardedPartitions.refuseRows(settings, rows));
   }
 
   @Override

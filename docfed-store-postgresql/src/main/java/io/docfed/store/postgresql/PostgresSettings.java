@@ -104,28 +104,41 @@ record PostgresSettings(
 
   /** Binds every fragment, in the order of the source's views, or throws SOURCE_ERROR. */
   List<MappedTable> bindTables(Connection connection) throws SQLException {
+    checkEncoding(connection);
+    List<MappedTable> tables = new ArrayList<>();
+    for (FragmentMapping mapping : mappings) {
+      tables.add(bindTable(mapping, findTable(connection, mapping), tables));
+    }
+    return tables;
+  }
+
+  void checkEncoding(Connection connection) throws SQLException {
     String encoding = Sql.of("SHOW server_encoding").queryStrings(connection).getFirst();
     if (!encoding.equals("UTF8")) {
       throw createError("the database's encoding is " + encoding + ", and must be UTF8");
     }
-    List<MappedTable> tables = new ArrayList<>();
-    for (FragmentMapping mapping : mappings) {
-      CatalogTable table = CatalogTable.find(connection, mapping.name());
-      if (table == null) {
-        throw createError(
-            "the database has no table \"%s\" for %s"
-                .formatted(mapping.name(), mapping.getFragment()));
-      }
-      if (!table.isTable() && !getSource().readOnly()) {
-        throw createError(mapping.name() + " is not a table, which only a read-only source allows");
-      }
-      tables.add(
-          new MappedTable(
-              mapping,
-              table,
-              getSource().readOnly() ? null : getSideTable(SideTables.DOCUMENTS),
-              tables.stream().filter(MappedTable::isHeader).findFirst().orElse(null)));
+  }
+
+  /** Throws SOURCE_ERROR if the mapping names no relation that the source can use. */
+  CatalogTable findTable(Connection connection, FragmentMapping mapping) throws SQLException {
+    CatalogTable table = CatalogTable.find(connection, mapping.name());
+    if (table == null) {
+      throw createError(
+          "the database has no table \"%s\" for %s"
+              .formatted(mapping.name(), mapping.getFragment()));
     }
-    return tables;
+    if (!table.isTable() && !getSource().readOnly()) {
+      throw createError(mapping.name() + " is not a table, which only a read-only source allows");
+    }
+    return table;
+  }
+
+  MappedTable bindTable(
+      FragmentMapping mapping, CatalogTable table, List<MappedTable> earlierTables) {
+    return new MappedTable(
+        mapping,
+        table,
+        getSource().readOnly() ? null : getSideTable(SideTables.DOCUMENTS),
+        earlierTables.stream().filter(MappedTable::isHeader).findFirst().orElse(null));
   }
 }

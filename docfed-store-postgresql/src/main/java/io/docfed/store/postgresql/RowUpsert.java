@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import com.google.common.collect.Lists;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.store.postgresql.table.MappedColumn;
@@ -23,7 +24,7 @@ final class RowUpsert {
   private final List<MappedColumn> columns;
   private final List<String> values;
 
-  /** The indexes of the columns that any of the rows sets. */
+  /** The indexes of the columns that any of the rows sets, except generated ones. */
   private final BitSet setColumns = new BitSet();
 
   /** The relation {@code r}. Its last column has a digit for each other one: 1 if it is set. */
@@ -47,7 +48,9 @@ final class RowUpsert {
       for (int i = 0; i < columns.size(); i++) {
         boolean isSet = i >= keyCount && row.setsField(columns.get(i).getMapping().getField());
         mask.append(isSet ? '1' : '0');
-        setColumns.set(i, isSet || setColumns.get(i));
+        if (isSet && !columns.get(i).isGenerated()) {
+          setColumns.set(i);
+        }
       }
       List<@Nullable String> literals =
           new ArrayList<>(
@@ -60,14 +63,19 @@ final class RowUpsert {
 
   /** Unlike ON CONFLICT, this needs no unique index, and leaves unmapped required columns alone. */
   Sql formatStatement() {
+    List<Integer> written =
+        IntStream.range(0, columns.size())
+            .filter(i -> !columns.get(i).isGenerated())
+            .boxed()
+            .toList();
     return Sql.of(
         "WITH r AS (SELECT * FROM {}), updated AS ({}) INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM r"
             + " WHERE NOT EXISTS (SELECT FROM {} t WHERE {})",
         relation,
         setColumns.isEmpty() ? Sql.of("SELECT") : formatUpdate(),
         table.getSqlName(),
-        MappedTable.joinNames(columns),
-        Sql.join(", ", IntStream.range(0, columns.size()).mapToObj(this::castValue).toList()),
+        MappedTable.joinNames(Lists.transform(written, columns::get)),
+        Sql.join(", ", Lists.transform(written, this::castValue)),
         table.getSqlName(),
         ChangeStatements.matchKey(table));
   }

@@ -59,10 +59,14 @@ final class SideTables {
       CREATE OR REPLACE FUNCTION @.read_catalog_version(oid[], oid[], oid[]) RETURNS text LANGUAGE plpgsql
         SET plan_cache_mode = force_generic_plan AS $$ BEGIN RETURN concat({}, ' ', ({})); END $$""";
 
-  /** Hashes the files and guards of the tables in the first array, and of the second's children. */
+  /**
+   * Hashes the files and guards of the tables in the first array and of the second's children, and
+   * whether a partition can be guarded.
+   */
   private static final String STORAGE_QUERY =
       """
-      SELECT sum(hashtextextended(concat(pg_relation_filenode(id), ARRAY({})), 0))
+      SELECT sum(hashtextextended(concat(pg_relation_filenode(id), ARRAY({}),
+          (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = id AND relispartition)), 0))
       FROM (SELECT unnest({}) UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = ANY({})) t(id)""";
 
   private SideTables() {}

@@ -1,7 +1,7 @@
 package io.docfed.store.postgresql;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.IndexRecommendation;
@@ -32,68 +32,82 @@ final class SourceCheck {
 
   private final PostgresSettings settings;
   private final Connection connection;
-  private final List<String> warnings = new ArrayList<>();
+  private final CheckReport report;
 
   SourceCheck(PostgresSettings settings, Connection connection) {
     this.settings = settings;
     this.connection = connection;
+    report = new CheckReport(settings);
   }
 
-  /** Returns the warnings, or throws SOURCE_ERROR. */
+  /** Returns the warnings, or throws SOURCE_ERROR with all problems. */
   List<String> run(boolean scansValues) throws SQLException {
     Sql.of("SET default_transaction_read_only = on").execute(connection);
-    if (StandbyGuard.isStandby(connection)) {
-      if (!settings.getSource().readOnly()) {
-        throw settings.createError(
-            "its database is a standby, which only a read-only source allows");
-      }
-      warnings.add("the database is a standby, so answers can lack the primary's latest commits");
-    }
+    settings.checkEncoding(connection);
     boolean isManaged = !settings.getSource().readOnly();
-    boolean isNew = isManaged && !SideTables.checkState(connection, settings);
-    if (isNew) {
-      checkSchemaPrivilege();
+    ManagedModeCheck managedCheck = new ManagedModeCheck(settings, connection, report);
+    if (isManaged) {
+      report.tryStep(managedCheck::checkDatabase);
+    } else if (StandbyGuard.isStandby(connection)) {
+      report.addWarning(
+          "the database is a standby, so answers can lack the primary's latest commits");
     }
+    List<MappedTable> tables = new ArrayList<>();
     for (FragmentMapping mapping : settings.mappings()) {
       if (settings.createsTables() && CatalogTable.find(connection, mapping.name()) == null) {
-        return List.of("table " + mapping.name() + " will be created");
+        report.addWarning("table " + mapping.name() + " will be created");
+      } else {
+        report.tryStep(() -> tryBindTable(mapping, tables).ifPresent(tables::add));
       }
     }
-    List<MappedTable> tables = settings.bindTables(connection);
+    boolean hasValidValues = tables.size() == settings.mappings().size();
     for (MappedTable table : tables) {
-      Sql.of(
-              "SELECT {} FROM {} LIMIT 0",
-              MappedTable.joinNames(table.listColumns()),
-              table.getSqlName())
-          .execute(connection);
-      checkIndexes(table);
+      boolean isReadable = report.tryStep(() -> checkReadable(table));
       if (isManaged) {
-        checkWritable(table, isNew);
+        managedCheck.checkTable(table);
       } else {
         checkNullableColumns(table);
       }
-      if (scansValues) {
-        table.checkValues(connection);
-      }
-      if (scansValues && isManaged) {
-        table.checkIdLengths(connection);
-      }
+      hasValidValues &= scansValues && isReadable && report.tryStep(() -> checkValues(table));
     }
-    if (scansValues && !isManaged) {
+    if (isManaged && !tables.isEmpty()) {
+      report.tryStep(() -> managedCheck.checkUnmappedData(tables));
+    } else if (hasValidValues) {
       // checkValues reads only the rows that the views select.
-      new ValueCheck(connection, tables).checkViewSelections(connection);
+      report.tryStep(() -> new ValueCheck(connection, tables).checkViewSelections(connection));
     }
-    return warnings;
+    return report.finish();
   }
 
-  private void checkSchemaPrivilege() throws SQLException {
-    Sql schema = Sql.of("to_regnamespace({})", Sql.bind(settings.sideSchema(), "text"));
-    if (!Sql.of(
-            "SELECT WHERE coalesce(has_schema_privilege({}, 'CREATE'), has_database_privilege(current_database(), 'CREATE'))",
-            schema)
-        .queryExists(connection)) {
-      throw settings.createError(
-          "the user may not create the side tables in schema " + settings.sideSchema());
+  /** Reports each field that has no suitable column, and then returns nothing. */
+  private Optional<MappedTable> tryBindTable(
+      FragmentMapping mapping, List<MappedTable> earlierTables) throws SQLException {
+    CatalogTable catalog = settings.findTable(connection, mapping);
+    boolean isWritten = !settings.getSource().readOnly();
+    boolean isComplete = true;
+    for (FieldMapping field : Iterables.concat(List.of(mapping.identity()), mapping.fields())) {
+      isComplete &=
+          field.isConstant()
+              || report.tryStep(() -> MappedTable.bindColumn(mapping, catalog, field, isWritten));
+    }
+    return isComplete
+        ? Optional.of(settings.bindTable(mapping, catalog, earlierTables))
+        : Optional.empty();
+  }
+
+  private void checkReadable(MappedTable table) throws SQLException {
+    Sql.of(
+            "SELECT {} FROM {} LIMIT 0",
+            MappedTable.joinNames(table.listColumns()),
+            table.getSqlName())
+        .execute(connection);
+    checkIndexes(table);
+  }
+
+  private void checkValues(MappedTable table) throws SQLException {
+    table.checkValues(connection);
+    if (!settings.getSource().readOnly()) {
+      table.checkIdLengths(connection);
     }
   }
 
@@ -114,13 +128,17 @@ final class SourceCheck {
     }
     String identity = mapping.identity().getName();
     if (indexes.stream().noneMatch(index -> index.getFirst().equals(identity))) {
-      warnings.add(
+      report.addWarning(
           "no index of %s starts with %s, so every fetch scans it"
               .formatted(catalog.sqlName(), identity));
     }
     CatalogColumn column = Objects.requireNonNull(catalog.columns().get(identity));
-    if (table.getIdentity().getValueType().equals("text") && !column.hasCodePointOrder()) {
-      warnings.add(
+    if (table.getIdentity().getValueType().equals("text") && column.isRemote()) {
+      report.addWarning(
+          "%s has text ids on another server, whose order is unknown, so each page of a search reads all its matches"
+              .formatted(catalog.sqlName()));
+    } else if (table.getIdentity().getValueType().equals("text") && !column.hasCodePointOrder()) {
+      report.addWarning(
           "%s needs an index on %s to be read in identity order"
               .formatted(
                   catalog.sqlName(),
@@ -135,7 +153,7 @@ final class SourceCheck {
                 fields -> fields.size() == 1 || (catalog.isTable() && !catalog.hasChildTables()))
             .toList();
     IndexRecommendation.formatWarning(catalog.sqlName(), missing, FieldMapping::getName)
-        .ifPresent(warnings::add);
+        .ifPresent(report::addWarning);
   }
 
   /**
@@ -191,39 +209,9 @@ final class SourceCheck {
             .map(column -> column.getMapping().getName())
             .toList();
     if (!names.isEmpty() && table.getCatalog().isTable()) {
-      warnings.add(
+      report.addWarning(
           "these required columns of %s lack NOT NULL, so subqueries also search them for NULL: %s"
               .formatted(table.getSqlName(), String.join(", ", names)));
     }
-  }
-
-  private void checkWritable(MappedTable table, boolean isNew) throws SQLException {
-    SideTables.checkManageable(connection, settings, table);
-    Optional.ofNullable(SideTables.checkSchema(connection, settings, table))
-        .ifPresent(warnings::add);
-    Sql tableId = Sql.bind(table.getSqlName(), "regclass");
-    if (isNew
-        && !Sql.of(
-                "SELECT FROM pg_class WHERE oid = {} AND pg_has_role(relowner, 'USAGE')", tableId)
-            .queryExists(connection)) {
-      throw settings.createError(
-          "the user must be a member of the role that owns " + table.getSqlName() + " to guard it");
-    }
-    List<String> required =
-        Sql.of(
-                "SELECT attname FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND attnotnull AND NOT atthasdef"
-                    + " AND attidentity = '' AND attname::text <> ALL({})",
-                tableId,
-                Sql.bindArray(listNames(table.listColumns()), "text"))
-            .queryStrings(connection);
-    if (!required.isEmpty()) {
-      warnings.add(
-          "%s refuses new rows, as these required columns are not mapped: %s"
-              .formatted(table.getSqlName(), String.join(", ", required)));
-    }
-  }
-
-  private static List<String> listNames(List<MappedColumn> columns) {
-    return Lists.transform(columns, column -> column.getMapping().getName());
   }
 }

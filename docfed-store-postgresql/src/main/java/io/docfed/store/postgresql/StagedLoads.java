@@ -82,22 +82,10 @@ final class StagedLoads {
             name,
             table.getSqlName())
         .execute(connection);
-    for (MappedColumn column : listGeneratedColumns(connection, table)) {
+    for (MappedColumn column : table.listGeneratedColumns()) {
       Sql.of("ALTER TABLE {} ALTER {} DROP EXPRESSION IF EXISTS", name, column.getSqlName())
           .execute(connection);
     }
-  }
-
-  static List<MappedColumn> listGeneratedColumns(Connection connection, MappedTable table)
-      throws SQLException {
-    List<String> names =
-        Sql.of(
-                "SELECT attname FROM pg_attribute WHERE attrelid = {} AND attgenerated <> ''",
-                Sql.bind(table.getSqlName(), "regclass"))
-            .queryStrings(connection);
-    return table.listColumns().stream()
-        .filter(column -> names.contains(column.getMapping().getName()))
-        .toList();
   }
 
   /** Marks the load as finished, or throws INVALID_REQUEST if its import now has an id twice. */
@@ -205,7 +193,7 @@ final class StagedLoads {
     for (MappedTable table : tables) {
       new WriteChecks(settings, table).refuseRules().execute(connection);
       List<MappedColumn> columns = new ArrayList<>(table.listColumns());
-      columns.removeAll(listGeneratedColumns(connection, table));
+      columns.removeAll(table.listGeneratedColumns());
       for (String name : loadNames) {
         inserts.add(
             Sql.of(
@@ -234,7 +222,7 @@ final class StagedLoads {
   /** Fails if a trigger or a generation expression has stored other values than the loads have. */
   private void checkRows(Connection connection, List<String> loadNames, MappedTable table)
       throws SQLException {
-    List<MappedColumn> generatedColumns = listGeneratedColumns(connection, table);
+    List<MappedColumn> generatedColumns = table.listGeneratedColumns();
     boolean hasTrigger = SideTables.hasBeforeRowTrigger(connection, table);
     List<String> values = Lists.transform(table.listColumns(), column -> column.getValue("r"));
     for (String name : loadNames) {

@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.CatalogVersion;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
@@ -24,12 +25,7 @@ final class VersionCheck implements ReadPipeline.Postcondition {
    * tables that a view reads. No snapshot hides a new file.
    */
   private static final String FILES =
-      """
-      (WITH RECURSIVE r(id) AS (SELECT unnest({}) UNION SELECT child FROM r, LATERAL (
-          SELECT inhrelid FROM pg_inherits WHERE inhparent = id
-          UNION ALL SELECT refobjid FROM pg_rewrite w JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = w.oid
-            WHERE ev_class = id AND ev_type = '1' AND refclassid = 'pg_class'::regclass) c(child))
-        SELECT string_agg(concat(id, '/', pg_relation_filenode(id)), ' ' ORDER BY id) FROM r)""";
+      "(SELECT string_agg(concat(id, '/', pg_relation_filenode(id)), ' ' ORDER BY id) FROM {})";
 
   private final CatalogVersion version;
   private final Sql comparison;
@@ -37,7 +33,9 @@ final class VersionCheck implements ReadPipeline.Postcondition {
 
   VersionCheck(Connection connection, CatalogVersion version) throws SQLException {
     this.version = version;
-    Sql files = Sql.of(FILES, version.arguments().getFirst());
+    Sql files =
+        Sql.of(
+            FILES, CatalogTable.selectReadRelations(Sql.of("{}", version.arguments().getFirst())));
     comparison =
         Sql.of(
             "SELECT WHERE {} = {} AND {} = {}",

@@ -72,12 +72,25 @@ final class WriteChecks {
               column.getSqlName(),
               values.get(i),
               raiseFunction,
-              bindMessage(
-                  column,
-                  "changed the value"
-                      + (column.mayRespell() ? ", or the column's type respells the code" : ""))));
+              describeChangedValue(column)));
     }
     return Sql.of("CASE {} END IS NULL", Sql.join(" ", cases));
+  }
+
+  private Sql describeChangedValue(MappedColumn column) {
+    if (column.isGenerated()) {
+      String message =
+          "field %s: the amendment must also set it, so that its generated column in table %s has the value "
+              .formatted(column.getMapping().getQualifiedName(), table.getMapping().name());
+      return Sql.of(
+          "{} || coalesce(to_json(t.{})::text, 'null')",
+          Sql.bind(message, "text"),
+          column.getSqlName());
+    }
+    return bindMessage(
+        column,
+        "changed the value"
+            + (column.mayRespell() ? ", or the column's type respells the code" : ""));
   }
 
   /** Fails if the table holds a key of the relation {@code r}. */

@@ -76,8 +76,8 @@ final class WriteGuard {
 
   /**
    * Returns a FROM item with the table and its descendants, except the partitions that the node's
-   * role does not own. Those inherit {@link #ROW_TRIGGER}, and {@link TableChecksums} detects their
-   * truncation.
+   * role does not own. Those inherit {@link #ROW_TRIGGER}, and {@link UnguardedPartitions} keeps
+   * new rows out of them.
    */
   private static Sql selectGuardable(MappedTable table) {
     return Sql.of(

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The federation that is drafted from a database. */
 class DatabaseInspectorTest extends ReadOnlyFixture {
@@ -45,6 +47,47 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
     assertThat(draft.notes())
         .anyMatch(note -> note.contains("scan"))
         .anyMatch(note -> note.contains("customers"));
+    assertThat(
+            new PostgresStoreProvider()
+                .checkSource(schema, federation.getShards().getFirst(), true))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          numeric(5, -3)  | 99999000, -12345000           | DECIMAL(8,0)
+          numeric(2, 5)   | 0.00099, 0.00012              | DECIMAL(5,5)
+          numeric(18, 18) | 0.999999999999999999          | DECIMAL(18,18)
+          numeric(19, 4)  | 12.5                          | DECIMAL(18,4)
+          numeric(19, 4)  | 123456789012345.5             | DECIMAL(18,3)
+          numeric(19, 4)  | 123456789012345.6789          | VARCHAR
+          numeric(10, -9) | 1e18                          | VARCHAR
+          numeric(2, 20)  | 1.2e-19                       | VARCHAR
+          numeric         | 0.123456789, -123456789       | DECIMAL(18,9)
+          numeric         | 123456789012345678            | DECIMAL(18,0)
+          numeric         | 1.5                           | DECIMAL(18,6)
+          numeric(5, 2)   | 1.5, 'NaN'                    | VARCHAR
+          real            | 12345.678, 1e-9               | DECIMAL(18,9)
+          float8          | 0.30000000000000004           | DECIMAL(18,17)
+          float8          | 1e300                         | VARCHAR
+          float8          | 1, '-Infinity'                | VARCHAR
+          date            | '0001-01-01', '9999-12-31'    | DATE
+          date            | '2026-01-01', 'infinity'      | VARCHAR
+          timestamptz     | '9999-12-31 23:59:59.999999Z' | TIMESTAMP
+          timestamptz     | '0044-03-15 BC'               | VARCHAR
+          """)
+  void proposesTypeThatHoldsEveryValue(String columnType, String values, String expectedType)
+      throws IOException {
+    DatabaseInspector.Draft draft =
+        inspect(createSource(columnType, "VARCHAR", values).database, null);
+    Federation federation =
+        FederationLoader.parse(JsonInput.MAPPER.writeValueAsString(draft.federation()));
+    Schema schema = federation.getSchema();
+    assertThat(schema.getHeader().getField("v").type()).hasToString(expectedType);
     assertThat(
             new PostgresStoreProvider()
                 .checkSource(schema, federation.getShards().getFirst(), true))

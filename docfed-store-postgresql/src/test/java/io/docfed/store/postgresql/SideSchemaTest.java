@@ -121,6 +121,35 @@ class SideSchemaTest extends ManagedFixture {
   }
 
   @Test
+  void refusesNewRowsInAPartitionUntilItCanBeGuarded() {
+    source.execute(
+        """
+        DROP TABLE lines; CREATE TABLE lines (id integer, n integer) PARTITION BY LIST (id);
+        CREATE TABLE own_lines PARTITION OF lines FOR VALUES IN (2);
+        ALTER TABLE lines OWNER TO %1$s; ALTER TABLE own_lines OWNER TO %1$s"""
+            .formatted(role));
+    try (Store store = source.openManaged(options, directory)) {
+      source.execute("CREATE TABLE other_lines PARTITION OF lines FOR VALUES IN (3)");
+      store.checkChanges(List.of(createOrder(2, "N", 10)));
+      assertFails(
+          () -> store.checkChanges(List.of(createOrder(3, "N", 10))),
+          ErrorCode.INVALID_REQUEST,
+          "partition other_lines belongs to the role postgres");
+      assertFails(
+          () -> stageAndCheck(store, "import", createImport(4, "N", 10)),
+          ErrorCode.INVALID_REQUEST,
+          "partition other_lines");
+      assertThat(source.findIds(store)).containsExactly("1");
+
+      source.execute("ALTER TABLE other_lines OWNER TO " + role);
+      store.checkChanges(List.of(createOrder(3, "N", 10)));
+      store.write(createWrite(5, createOrder(3, "N", 10)));
+      assertThatThrownBy(() -> source.execute("TRUNCATE other_lines"))
+          .hasMessageContaining("managed by docfed");
+    }
+  }
+
+  @Test
   void usesAnEmptyPartitionThatAnotherRoleOwns() {
     source.execute(
         "DROP TABLE lines; CREATE TABLE lines (id integer, n integer, PRIMARY KEY (id, n)) PARTITION BY LIST (n); ALTER TABLE lines OWNER TO "
@@ -129,7 +158,7 @@ class SideSchemaTest extends ManagedFixture {
       source.execute("CREATE TABLE first_lines PARTITION OF lines FOR VALUES IN (1)");
 
       assertThat(source.findIds(store)).containsExactly("1");
-      store.checkChanges(List.of(createOrder(2, "N", 10)));
+      // A write that has committed is applied, although a dry run would refuse it.
       store.write(createWrite(5, createOrder(2, "N", 10)));
       assertThatThrownBy(() -> source.execute("DELETE FROM first_lines"))
           .hasMessageContaining("managed by docfed");

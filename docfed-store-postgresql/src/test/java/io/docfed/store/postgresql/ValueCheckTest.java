@@ -12,6 +12,7 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
@@ -29,6 +30,41 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An owner's rows and definitions that do not fit the view. */
 class ValueCheckTest extends ReadOnlyFixture {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          numeric       | INTEGER      | 9e10, 1
+          bigint        | INTEGER      | 90000000000, -90000000000
+          numeric(8, 2) | DECIMAL(7,2) | 100000, 1
+          numeric       | INTEGER      | 0.5, 0.5
+          float8        | DECIMAL(7,2) | 0.125, 0.125
+          """)
+  void sumReportsValueThatDoesNotFit(String columnType, String fieldType, String values) {
+    TestSource source =
+        new TestSource(
+            SERVER,
+            """
+            CREATE TABLE orders (id bigint PRIMARY KEY, note text);
+            CREATE TABLE lines (id bigint, n serial, v %s NOT NULL, PRIMARY KEY (id, n));
+            INSERT INTO orders VALUES (1); INSERT INTO lines (id, v) SELECT 1, unnest(ARRAY[%s])"""
+                .formatted(columnType, values),
+            "identity: {id: BIGINT}, fields: {note: 'VARCHAR?'}, collections: {lines: {n: INTEGER, v: '%s'}}"
+                .formatted(fieldType),
+            "SELECT id, note, lines FROM orders");
+    Fragment lines = source.schema.getCollection("lines");
+    Subquery.Find find =
+        new Subquery.Find(
+            Selection.of(),
+            Order.IDENTITY_ASCENDING,
+            10,
+            List.of(new Output.ItemSum(Atom.of(lines), lines.getField("v"))));
+    try (Store store = source.openReadOnly("")) {
+      assertFails(() -> store.find(find, LATEST), ErrorCode.SOURCE_ERROR, "does not fit");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param collation the quoted name, or null if the type has none
  * @param isDeterministic whether the collation calls only identical strings equal
  * @param hasCodePointOrder whether the collation orders as the engine does
+ * @param isRemote whether another server may evaluate conditions on it, with a collation of its own
+ * @param isGenerated whether the database computes it from the row's other columns
  */
 public record CatalogColumn(
     String name,
@@ -25,7 +27,9 @@ public record CatalogColumn(
     @Nullable String collation,
     boolean isDeterministic,
     boolean hasCodePointOrder,
-    List<String> enumLabels) {
+    List<String> enumLabels,
+    boolean isRemote,
+    boolean isGenerated) {
   private static final int MODIFIER_OFFSET = 4;
 
   public boolean hasType(String... typeNames) {

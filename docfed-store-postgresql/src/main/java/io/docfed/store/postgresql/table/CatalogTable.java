@@ -22,12 +22,13 @@ import org.jspecify.annotations.Nullable;
 public record CatalogTable(
     String sqlName,
     boolean isTable,
+    boolean isPartitioned,
     boolean hasChildTables,
     Map<String, CatalogColumn> columns,
     List<Index> indexes) {
   private static final String TABLE_QUERY =
       """
-      SELECT relkind IN ('r', 'p'), relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
+      SELECT relkind IN ('r', 'p'), relkind = 'p', relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
       FROM pg_class c WHERE oid = to_regclass({})
         AND NOT (relname IN ('state', 'journal', 'documents', 'loads', 'checksums') AND {})""";
 
@@ -48,7 +49,7 @@ public record CatalogTable(
               WHEN 'c' THEN d.datcollate IN ('C', 'POSIX') WHEN 'b' THEN true END
             FROM pg_database d WHERE d.datname = current_database())
           WHEN 'c' THEN c.collcollate IN ('C', 'POSIX') WHEN 'b' THEN true END,
-        ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid)
+        ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid), a.attgenerated <> ''
       FROM types JOIN pg_type t ON t.oid = type_id AND t.typtype <> 'd'
         JOIN pg_attribute a ON a.attrelid = {} AND a.attnum = types.attnum
         LEFT JOIN pg_collation c ON c.oid = a.attcollation
@@ -61,7 +62,15 @@ public record CatalogTable(
           WHERE n <= indnkeyatts ORDER BY n)
       FROM pg_index WHERE indrelid = {} AND indisvalid ORDER BY NOT indisprimary, indexrelid""";
 
-  private record Kind(boolean isTable, boolean hasChildTables) {}
+  /** The catalog does not list the relations that a view reads through a function. */
+  private static final String REMOTE_QUERY =
+      """
+      SELECT FROM pg_foreign_table, {} WHERE ftrelid = id OR EXISTS (
+        SELECT FROM pg_rewrite w JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = w.oid
+          JOIN pg_proc p ON refclassid = 'pg_proc'::regclass AND p.oid = refobjid
+        WHERE ev_class = id AND proretset)""";
+
+  private record Kind(boolean isTable, boolean isPartitioned, boolean hasChildTables) {}
 
   /**
    * An index. The primary key's comes first.
@@ -92,7 +101,9 @@ public record CatalogTable(
     String sqlName = quoteTableName(name);
     List<Kind> kinds =
         Sql.of(TABLE_QUERY, Sql.bind(sqlName, "text"), matchSideSchema("relnamespace"))
-            .queryRows(connection, row -> new Kind(row.getBoolean(1), row.getBoolean(2)));
+            .queryRows(
+                connection,
+                row -> new Kind(row.getBoolean(1), row.getBoolean(2), row.getBoolean(3)));
     if (kinds.isEmpty()) {
       return null;
     }
@@ -100,15 +111,12 @@ public record CatalogTable(
     Sql table = Sql.bind(sqlName, "regclass");
     Map<String, CatalogColumn> columns = new LinkedHashMap<>();
     // PostgreSQL does not enforce the constraints of a foreign table, which may be a partition.
-    boolean enforcesNotNull =
-        !kind.hasChildTables()
-            && Sql.of(
-                    "SELECT ftrelid::text FROM pg_foreign_table, {} WHERE ftrelid = t.id LIMIT 1",
-                    selectDescendants(Sql.of("ARRAY[{}]", table)))
-                .queryStrings(connection)
-                .isEmpty();
+    boolean isRemote =
+        Sql.of(REMOTE_QUERY, selectReadRelations(Sql.of("ARRAY[{}::oid]", table)))
+            .queryExists(connection);
+    boolean enforcesNotNull = !kind.hasChildTables() && !isRemote;
     Sql.of(COLUMN_QUERY, table, table)
-        .queryRows(connection, row -> readColumn(row, enforcesNotNull))
+        .queryRows(connection, row -> readColumn(row, enforcesNotNull, isRemote))
         .forEach(column -> columns.put(column.name(), column));
     List<Index> indexes =
         Sql.of(INDEX_QUERY, table)
@@ -117,7 +125,8 @@ public record CatalogTable(
                 row ->
                     new Index(
                         row.getString(1), row.getBoolean(2), row.getBoolean(3), readList(row, 4)));
-    return new CatalogTable(sqlName, kind.isTable(), kind.hasChildTables(), columns, indexes);
+    return new CatalogTable(
+        sqlName, kind.isTable(), kind.isPartitioned(), kind.hasChildTables(), columns, indexes);
   }
 
   /**
@@ -132,12 +141,26 @@ public record CatalogTable(
         tableIds);
   }
 
+  /**
+   * Returns the relation {@code t(id)} of an array of OIDs of relations, their partitions and child
+   * tables, and the relations that their views read.
+   */
+  public static Sql selectReadRelations(Sql relationIds) {
+    return Sql.of(
+        """
+        (WITH RECURSIVE r(id) AS (SELECT unnest({}) UNION SELECT child FROM r, LATERAL (
+            SELECT inhrelid FROM pg_inherits WHERE inhparent = id
+            UNION ALL SELECT refobjid FROM pg_rewrite w JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = w.oid
+              WHERE ev_class = id AND ev_type = '1' AND refclassid = 'pg_class'::regclass) c(child)) TABLE r) t""",
+        relationIds);
+  }
+
   /** Returns the relation {@code t(id)} of this table, its partitions and its child tables. */
   public Sql selectDescendants() {
     return selectDescendants(Sql.of("ARRAY[{}]", Sql.bind(sqlName, "regclass")));
   }
 
-  private static CatalogColumn readColumn(ResultSet row, boolean enforcesNotNull)
+  private static CatalogColumn readColumn(ResultSet row, boolean enforcesNotNull, boolean isRemote)
       throws SQLException {
     return new CatalogColumn(
         row.getString(1),
@@ -147,9 +170,11 @@ public record CatalogTable(
         !(enforcesNotNull && row.getBoolean(5)),
         row.getBoolean(5),
         row.getString(6),
-        row.getBoolean(7),
-        row.getBoolean(8),
-        readList(row, 9));
+        row.getBoolean(7) && !isRemote,
+        row.getBoolean(8) && !isRemote,
+        readList(row, 9),
+        isRemote,
+        row.getBoolean(10));
   }
 
   /** Returns a result's column of the type text[]. */

@@ -93,7 +93,7 @@ public abstract class MappedColumn implements SqlField {
   }
 
   /** The planner refutes IS NULL by a NOT NULL constraint, even by one that is not enforced. */
-  private Sql matchNull(String alias) {
+  Sql matchNull(String alias) {
     return Sql.of(
         column.isDeclaredNotNull() ? "num_nulls({}) = 1" : "{} IS NULL", getReference(alias));
   }
@@ -146,6 +146,10 @@ public abstract class MappedColumn implements SqlField {
   /** Returns whether the column's own equality distinguishes all values of the field. */
   public boolean hasExactEquality() {
     return column.isDeterministic() && !column.hasType("citext");
+  }
+
+  public boolean isGenerated() {
+    return column.isGenerated();
   }
 
   public FieldMapping getMapping() {

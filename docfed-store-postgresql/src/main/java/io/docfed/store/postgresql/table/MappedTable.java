@@ -1,6 +1,7 @@
 package io.docfed.store.postgresql.table;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
 import io.docfed.model.Suggestions;
 import io.docfed.model.id.DocumentId;
@@ -61,10 +62,10 @@ public final class MappedTable {
     this.catalog = catalog;
     smallestId = mapping.ids().toGlobalId(getSmallestExternalId());
     mapping.view().selection().forEach(filter -> restrictedFields.set(filter.field().index()));
-    identity = bindColumn(mapping.identity(), documentTable != null);
+    identity = bindColumn(mapping, catalog, mapping.identity(), documentTable != null);
     for (FieldMapping field : mapping.fields()) {
       if (!field.isConstant()) {
-        columns.add(bindColumn(field, documentTable != null));
+        columns.add(bindColumn(mapping, catalog, field, documentTable != null));
       }
       fields.put(
           field.getField(),
@@ -99,7 +100,10 @@ public final class MappedTable {
             header.identity.matchExpression("h", identity.getValue("t")));
   }
 
-  private MappedColumn bindColumn(FieldMapping field, boolean isWritten) {
+  /** Throws SOURCE_ERROR if the table has no column that can hold the field. */
+  @CanIgnoreReturnValue
+  public static MappedColumn bindColumn(
+      FragmentMapping mapping, CatalogTable catalog, FieldMapping field, boolean isWritten) {
     CatalogColumn column = catalog.columns().get(field.getName());
     if (column == null) {
       throw field.createError(
@@ -178,6 +182,11 @@ public final class MappedTable {
   /** Returns the identity's column, then those of the fields. A collection's key is the second. */
   public List<MappedColumn> listColumns() {
     return Stream.concat(Stream.of(identity), columns.stream()).toList();
+  }
+
+  /** Returns the mapped columns that the database computes, which no statement may write. */
+  public List<MappedColumn> listGeneratedColumns() {
+    return listColumns().stream().filter(MappedColumn::isGenerated).toList();
   }
 
   /** Returns the columns that identify a row. */

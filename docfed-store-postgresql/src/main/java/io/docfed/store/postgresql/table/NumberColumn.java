@@ -185,28 +185,50 @@ final class NumberColumn extends MappedColumn {
 
   @Override
   public Sql getSum(String alias, Sql condition) {
-    // A numeric NaN makes the sum NaN, which is cheaper than counting the values.
-    Sql sum =
-        Sql.of(
-                "sum({})",
-                isInteger || !mayOmitValue()
-                    ? getValue(alias)
-                    : "coalesce(" + getValue(alias) + ", 'NaN')")
-            .filterRows(condition);
-    Sql scaled = Sql.of("{}::numeric * {}", sum, factor.toPlainString());
-    return isInteger ? requireAllValues(alias, condition, scaled) : scaled;
+    Sql isInvalid =
+        Sql.or(
+            List.of(
+                mayOmitValue() ? matchNull(alias) : Sql.FALSE,
+                fitsDeclaredRange() ? Sql.FALSE : matchOutOfRange(alias),
+                matchInexactValue(alias)));
+    // One NaN makes the sum NaN, which is cheaper than counting the values.
+    Sql value =
+        isInvalid.equals(Sql.FALSE)
+            ? Sql.of("{}", getValue(alias))
+            : Sql.of("CASE WHEN {} THEN 'NaN'::numeric ELSE {} END", isInvalid, getValue(alias));
+    return Sql.of(
+        "{}::numeric * {}", Sql.of("sum({})", value).filterRows(condition), factor.toPlainString());
+  }
+
+  /**
+   * Returns whether the precision of a numeric column excludes all but NaN from being too large.
+   */
+  private boolean fitsDeclaredRange() {
+    return column.hasType("numeric")
+        && column.modifier() >= 0
+        && BigDecimal.TEN
+                .pow(column.getPrecision())
+                .subtract(BigDecimal.ONE)
+                .scaleByPowerOfTen(-column.getScale())
+                .multiply(factor.abs())
+                .compareTo(BigDecimal.valueOf(getMaxStoredValue()))
+            <= 0;
+  }
+
+  private long getMaxStoredValue() {
+    DataType type = mapping.getField().type();
+    return switch (type.kind()) {
+      case INTEGER -> Integer.MAX_VALUE;
+      case DECIMAL -> LongMath.pow(10, type.precision()) - 1;
+      default -> Long.MAX_VALUE;
+    };
   }
 
   /** PostgreSQL orders NaN above all numbers. */
   @Override
   public Sql matchOutOfRange(String alias) {
     DataType type = mapping.getField().type();
-    long max =
-        switch (type.kind()) {
-          case INTEGER -> Integer.MAX_VALUE;
-          case DECIMAL -> LongMath.pow(10, type.precision()) - 1;
-          default -> Long.MAX_VALUE;
-        };
+    long max = getMaxStoredValue();
     BigDecimal lower =
         mapping.toExternalBound(type.precision() > 0 ? -max : -max - 1, RoundingMode.CEILING);
     BigDecimal upper = mapping.toExternalBound(max, RoundingMode.FLOOR);

@@ -60,7 +60,7 @@ public interface SqlField {
 
   /**
    * Returns the aggregate of a numeric field's stored values, over the rows that satisfy the
-   * condition. It is NaN if one is missing.
+   * condition. It is NaN if one is missing or does not fit the field.
    */
   default Sql getSum(String alias, Sql condition) {
     return Sql.of("sum({})", getValue(alias)).filterRows(condition);

@@ -35,9 +35,14 @@ class TextColumn extends MappedColumn {
         || !column.enumLabels().isEmpty();
   }
 
+  /**
+   * A foreign data wrapper sends no function to its server unless it is immutable, which these two
+   * are not. A COLLATE clause would not stop it where it names the column's declared collation.
+   */
   @Override
   public String getValue(String alias) {
-    return getReference(alias) + "::text";
+    String text = getReference(alias) + "::text";
+    return column.isRemote() ? "convert_from(convert_to(" + text + ", 'UTF8'), 'UTF8')" : text;
   }
 
   @Override
@@ -68,12 +73,20 @@ class TextColumn extends MappedColumn {
             ? Sql.of(
                 "{}{} = {}",
                 getReference(alias),
-                column.collation() == null ? "" : " COLLATE " + column.collation(),
+                formatIndexedSuffix(),
                 operand.apply(isPlainText ? "text" : column.sqlType()))
             : Sql.TRUE;
     return hasExactEquality
         ? indexed
         : Sql.and(indexed, Sql.of("{} COLLATE \"C\" = {}", getValue(alias), operand.apply("text")));
+  }
+
+  /** A domain over an enum has no operators, and an index serves only the column's collation. */
+  private String formatIndexedSuffix() {
+    if (!column.enumLabels().isEmpty()) {
+      return "::" + column.sqlType();
+    }
+    return column.collation() == null ? "" : " COLLATE " + column.collation();
   }
 
   @Override

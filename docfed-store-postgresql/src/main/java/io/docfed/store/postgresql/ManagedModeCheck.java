@@ -1,0 +1,135 @@
+package io.docfed.store.postgresql;
+
+import com.google.common.collect.Lists;
+import io.docfed.store.postgresql.table.MappedColumn;
+import io.docfed.store.postgresql.table.MappedTable;
+import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The part of a {@link SourceCheck} that predicts whether a managed source can write. */
+final class ManagedModeCheck {
+  private static final String PRIVILEGE_QUERY =
+      """
+      SELECT format('the user must be a member of the role that owns %s to guard it', id)
+      FROM {} JOIN pg_class c ON c.oid = id WHERE NOT pg_has_role(relowner, 'USAGE') AND (NOT relispartition OR id = {})
+      UNION ALL SELECT format('the owner of %s has revoked its own privilege %s', c.oid::regclass, privilege)
+      FROM pg_class c, unnest(ARRAY['INSERT', 'UPDATE', 'DELETE', 'TRIGGER']) privilege
+      WHERE c.oid = {} AND pg_has_role(relowner, 'USAGE') AND NOT has_table_privilege(c.oid, privilege)""";
+
+  private final PostgresSettings settings;
+  private final Connection connection;
+  private final CheckReport report;
+
+  ManagedModeCheck(PostgresSettings settings, Connection connection, CheckReport report) {
+    this.settings = settings;
+    this.connection = connection;
+    this.report = report;
+  }
+
+  void checkDatabase() throws SQLException {
+    if (StandbyGuard.isStandby(connection)) {
+      report.addProblem("its database is a standby, which only a read-only source allows");
+    }
+    Sql schema = Sql.of("to_regnamespace({})", Sql.bind(settings.sideSchema(), "text"));
+    if (!SideTables.checkState(connection, settings)
+        && !Sql.of(
+                "SELECT WHERE coalesce(has_schema_privilege({}, 'CREATE'), has_database_privilege(current_database(), 'CREATE'))",
+                schema)
+            .queryExists(connection)) {
+      report.addProblem(
+          "the user may not create the side tables in schema " + settings.sideSchema());
+    }
+  }
+
+  void checkTable(MappedTable table) {
+    report.tryStep(() -> SideTables.checkManageable(connection, settings, table));
+    report.tryStep(
+        () ->
+            Optional.ofNullable(SideTables.checkSchema(connection, settings, table))
+                .ifPresent(report::addWarning));
+    report.tryStep(() -> checkPrivileges(table));
+    report.tryStep(() -> checkColumns(table));
+  }
+
+  /** A table that is managed already gets a warning, so that its source can still be edited. */
+  private void addObstacle(MappedTable table, String problem) throws SQLException {
+    if (WriteGuard.isGuarded(connection, table)) {
+      report.addWarning(problem);
+    } else {
+      report.addProblem(problem);
+    }
+  }
+
+  private void checkPrivileges(MappedTable table) throws SQLException {
+    Sql tableId = Sql.bind(table.getSqlName(), "regclass");
+    List<String> problems =
+        Sql.of(PRIVILEGE_QUERY, table.getCatalog().selectDescendants(), tableId, tableId)
+            .queryStrings(connection);
+    for (String problem :
+        problems.isEmpty()
+            ? UnguardedPartitions.selectProblems(table).queryStrings(connection)
+            : problems) {
+      addObstacle(table, problem);
+    }
+  }
+
+  private void checkColumns(MappedTable table) throws SQLException {
+    List<String> mappedNames =
+        Lists.transform(table.listColumns(), column -> column.getMapping().getName());
+    for (TriggerAssignment assignment : TriggerAssignment.listAll(connection, table.getCatalog())) {
+      if (!mappedNames.contains(assignment.columnName())) {
+        continue;
+      }
+      if (assignment.isUnpredictable()) {
+        addObstacle(table, assignment.describeProblem());
+      } else {
+        report.addWarning(assignment.describeProblem());
+      }
+    }
+    for (MappedColumn column : table.listGeneratedColumns()) {
+      report.addWarning(
+          "%s.%s is generated, so an amendment that changes its inputs must also set the value that it gets"
+              .formatted(table.getSqlName(), column.getMapping().getName()));
+    }
+    List<String> required =
+        Sql.of(
+                "SELECT attname FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND attnotnull AND NOT atthasdef"
+                    + " AND attidentity = '' AND attname::text <> ALL({})",
+                Sql.bind(table.getSqlName(), "regclass"),
+                Sql.bindArray(mappedNames, "text"))
+            .queryStrings(connection);
+    if (!required.isEmpty()) {
+      report.addWarning(
+          "%s refuses new rows, as these required columns are not mapped: %s"
+              .formatted(table.getSqlName(), String.join(", ", required)));
+    }
+  }
+
+  /** Says what keeps rows from moving to another source. */
+  void checkUnmappedData(List<MappedTable> tables) throws SQLException {
+    boolean reachesOtherRows = AffectedDataFinder.canReachOtherRows(connection, tables);
+    if (reachesOtherRows) {
+      AffectedDataFinder.checkCountersEnabled(connection, settings);
+    }
+    if (settings.getSource().views().stream().allMatch(view -> view.selection().isEmpty())) {
+      return;
+    }
+    List<String> locations =
+        new ArrayList<>(
+            Lists.transform(
+                UnmappedColumn.listAll(connection, tables),
+                column -> column.tableName() + "." + column.name()));
+    if (reachesOtherRows) {
+      locations.add("rows that a trigger or a foreign key deletes with it");
+    }
+    if (!locations.isEmpty()) {
+      report.addWarning(
+          "a row cannot move to another source while it has data in: "
+              + String.join(", ", locations));
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.docfed.store.postgresql;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.docfed.model.schema.DataType;
+import io.docfed.store.postgresql.table.CatalogColumn;
+import io.docfed.store.postgresql.table.CatalogTable;
+import io.docfed.store.postgresql.table.MappedColumn;
+import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The type of a drafted field, which holds every value of its column. A number or a time that no
+ * such type holds is text, as a read-only source can read it.
+ *
+ * @param note what the reader of the draft must know about the type, as the end of a sentence
+ * @param isFallback whether the type is text although the column's is not
+ */
+record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
+  private static final int MAX_PRECISION = DataType.MAX_STORED_PRECISION;
+  private static final int DEFAULT_SCALE = 6;
+  private static final int SCAN_TIMEOUT_SECONDS = 10;
+
+  /**
+   * What the stored values of one column need.
+   *
+   * @param hasOutlier whether one is NaN, infinite, or a time outside the years 1 to 9999
+   */
+  private record Extent(boolean hasOutlier, int integerDigitCount, int scale) {}
+
+  /** Returns whether the column gets a proposal. */
+  static boolean supportsColumn(CatalogColumn column) {
+    return isNumber(column) || isTime(column) || findExactType(column) != null;
+  }
+
+  /** Returns the proposals by column name. Scans the table if it has numbers or times. */
+  static Map<String, TypeProposal> proposeTypes(Connection connection, CatalogTable table)
+      throws SQLException {
+    Map<String, TypeProposal> proposals = new HashMap<>();
+    List<CatalogColumn> scanned = new ArrayList<>();
+    for (CatalogColumn column : table.columns().values()) {
+      DataType type = findExactType(column);
+      if (type != null) {
+        proposals.put(column.name(), new TypeProposal(type, null, false));
+      } else if (supportsColumn(column)) {
+        scanned.add(column);
+      }
+    }
+    List<Extent> extents = scanned.isEmpty() ? List.of() : tryScan(connection, table, scanned);
+    for (int i = 0; i < scanned.size(); i++) {
+      CatalogColumn column = scanned.get(i);
+      proposals.put(column.name(), proposeType(column, extents == null ? null : extents.get(i)));
+    }
+    return proposals;
+  }
+
+  private static @Nullable DataType findExactType(CatalogColumn column) {
+    return switch (column.typeName()) {
+      case "bool" -> DataType.BOOLEAN;
+      case "int2", "int4" -> DataType.INTEGER;
+      case "int8" -> DataType.BIGINT;
+      case "text", "varchar", "bpchar", "citext", "uuid" -> DataType.VARCHAR;
+      default -> column.enumLabels().isEmpty() ? null : DataType.VARCHAR;
+    };
+  }
+
+  private static boolean isNumber(CatalogColumn column) {
+    return column.hasType("numeric", "float4", "float8");
+  }
+
+  private static boolean isTime(CatalogColumn column) {
+    return column.hasType("date", "timestamp", "timestamptz");
+  }
+
+  /** Returns the type of all ordinary values that the column's definition allows, if one has. */
+  private static @Nullable DataType findDeclaredType(CatalogColumn column) {
+    if (isTime(column)) {
+      return column.hasType("date") ? DataType.DATE : DataType.TIMESTAMP;
+    }
+    if (column.modifier() < 0) {
+      return null;
+    }
+    // The scale may be negative, or above the precision.
+    int scale = Math.max(column.getScale(), 0);
+    int precision = Math.max(column.getPrecision() - column.getScale(), 0) + scale;
+    return precision > MAX_PRECISION ? null : DataType.decimal(precision, scale);
+  }
+
+  /** The extent is null if the scan has failed. */
+  private static TypeProposal proposeType(CatalogColumn column, @Nullable Extent extent) {
+    DataType declared = findDeclaredType(column);
+    if (extent != null && extent.hasOutlier()) {
+      return createFallback("has an infinite, undefined or out-of-range value");
+    }
+    if (declared != null) {
+      return new TypeProposal(
+          declared, extent == null ? "was not scanned for NaN or infinite values" : null, false);
+    }
+    if (extent == null) {
+      return createFallback(
+          "allows more than %d digits, and was not scanned".formatted(MAX_PRECISION));
+    }
+    int maxScale = MAX_PRECISION - extent.integerDigitCount();
+    if (extent.scale() > maxScale) {
+      return createFallback("has values that need more than %d digits".formatted(MAX_PRECISION));
+    }
+    int preferredScale = column.modifier() < 0 ? DEFAULT_SCALE : column.getScale();
+    DataType type =
+        DataType.decimal(MAX_PRECISION, Math.clamp(preferredScale, extent.scale(), maxScale));
+    return new TypeProposal(
+        type, "allows more digits than " + type + ", which holds its present values", false);
+  }
+
+  private static TypeProposal createFallback(String reason) {
+    return new TypeProposal(DataType.VARCHAR, reason + ", so its field is text", true);
+  }
+
+  /**
+   * Returns null if the scan exceeds its timeout, the role may not read the columns, or a float is
+   * infinite on PostgreSQL 13.
+   */
+  private static @Nullable List<Extent> tryScan(
+      Connection connection, CatalogTable table, List<CatalogColumn> columns) throws SQLException {
+    Sql.of("SET statement_timeout = '{}s'", SCAN_TIMEOUT_SECONDS).execute(connection);
+    try {
+      return Sql.of(
+              "SELECT {} FROM {} t",
+              Sql.join(", ", columns.stream().map(TypeProposal::selectExtent).toList()),
+              table.sqlName())
+          .queryRows(connection, row -> readExtents(row, columns.size()))
+          .getFirst();
+    } catch (SQLException e) {
+      if (List.of("57014", "42501", "0A000").contains(String.valueOf(e.getSQLState()))) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  private static Sql selectExtent(CatalogColumn column) {
+    String reference = "t." + Sql.quoteName(column.name());
+    if (isTime(column)) {
+      return Sql.of(
+          "ARRAY[(min({}) < '0001-01-01 00:00Z' OR max({}) >= '10000-01-01 00:00Z')::int, 0, 0]",
+          reference,
+          reference);
+    }
+    // NaN is above all numbers, and an infinity has no scale.
+    Sql value = MappedColumn.formatCanonicalValue(column, "t", null, false);
+    return findDeclaredType(column) != null
+        ? Sql.of("ARRAY[(max({}) = 'NaN')::int, 0, 0]", reference)
+        : Sql.of(
+            "ARRAY[(scale(max(abs({}))) IS NULL AND count({}) > 0)::int, length(ltrim(trunc(max(abs({})))::text, '0')), max(scale({}))]",
+            value,
+            reference,
+            value,
+            value);
+  }
+
+  private static List<Extent> readExtents(ResultSet row, int columnCount) throws SQLException {
+    List<Extent> extents = new ArrayList<>();
+    for (int i = 1; i <= columnCount; i++) {
+      @Nullable Integer[] numbers = (Integer[]) row.getArray(i).getArray();
+      extents.add(
+          new Extent(
+              requireNonNullElse(numbers[0], 0) > 0,
+              requireNonNullElse(numbers[1], 0),
+              requireNonNullElse(numbers[2], 0)));
+    }
+    return extents;
+  }
+}

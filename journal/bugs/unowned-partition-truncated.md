@@ -1,0 +1,15 @@
+# A partition of another role could be truncated with committed rows in it
+
+**Found by** a model tester, from the cost that [an earlier fix](unowned-partition-stops-source.md) had recorded.
+
+**How it showed.** A superuser added a partition, an amendment wrote to it, and the superuser truncated it. The node noticed and stopped answering, but the row was gone.
+
+**Cause.** Only a partition's owner can give it the statement trigger that refuses `TRUNCATE`.
+
+**Fix.** `UnguardedPartitions` fails the dry run of an amendment that leaves a row in such a partition, and of any import while one exists. The node guards the partition once it has the right owner.
+
+**Rejected.** Refusing all amendments while such a partition exists: jobs create partitions long before they are used. An event trigger needs a superuser.
+
+**Test.** `SideSchemaTest.refusesNewRowsInAPartitionUntilItCanBeGuarded`, which failed without the fix.
+
+**What remains.** Rows that an earlier release wrote to such a partition stay unguarded until it changes its owner. `config check` warns of it. Dropping or detaching any partition is still detected, not refused.
