@@ -1,4 +1,4 @@
-# A MongoDB dump from before a rename needs its checkpoint dropped
+# A MongoDB dump from before a rename needed its checkpoint dropped
 
 `mongo-http/mongodb-dump-before-rename`
 
@@ -8,6 +8,8 @@
 
 **Cause.** The checkpoint recognizes a renamed collection by its UUID, and a restore gives every collection a new one.
 
-**Open.** No fix was attempted. Accepting any collection of a restored database would serve a stale copy whose original the owner has dropped. The guard's validator is no proof either, because a copy by `mongorestore` has it too.
+**Options.** Accepting any collection of a restored database would serve a stale copy whose original the owner has dropped. The guard's validator is no proof either, because a copy by `mongorestore` has it too.
 
-**Test.** The script of this name, as an expected failure.
+**Fix.** In a restored database, `RenameHistory` looks in the change stream for the last event that created or removed the new name. It must be a rename from the checkpoint's name. If the oplog no longer has it, the node refuses as before, and names the remedy.
+
+**Test.** `OwnerDocumentTest.acceptsARestoredCollectionUnderANewNameOnlyIfItWasRenamed`, which failed without the fix.

@@ -1,6 +1,6 @@
 # A MongoDB view with a collation cannot be queried
 
-`mongo-http/mongodb-view-with-collation-fails`. **Open** for an identity or key that is a string.
+`mongo-http/mongodb-view-with-collation-fails`. **Fixed.**
 
 **Found by** a model tester of the clients and connectors area.
 
@@ -15,3 +15,11 @@
 **Test.** `ViewCollationTest` and `StandaloneReadTest.checkRefusesAViewWithACollationOnlyIfItsIdentityIsAString`, which failed without the fix. The script of this name passed with its numeric id, and now has a string id to show what remains.
 
 **Cost.** One `listCollections` for each fragment, in the first subquery and after a failed one. The result is cached, so the first subqueries fail if a view gets a collation while the node runs. Filters that are not pushed down read more of the view.
+
+## String ids and keys
+
+`CollatedViewCursor` sorts in the node without holding the view. It streams the matching ids and keeps the first 2,000, then eight times as many in each further listing, up to 128,000. It reads their documents in batches of 1,000 ids, and drops those that only the collation made equal. A lookup by id needs no listing.
+
+Running the view's pipeline on its collection with the `simple` collation was rejected: it changes what the pipeline's own stages match, and needs a privilege on that collection.
+
+`ViewCollationTest.readsStringIdsAndKeysInBinaryOrder` failed without the fix, and replaces the script.

@@ -140,6 +140,12 @@ public sealed interface FieldFilter {
 
   /** A case-sensitive prefix of a VARCHAR field. */
   record Prefix(Field field, String prefix) implements FieldFilter {
+    /** Returns the first maxCodePoints of the prefix, which match a superset of its values. */
+    public String truncatePrefix(int maxCodePoints) {
+      int count = Math.min(maxCodePoints, prefix.codePointCount(0, prefix.length()));
+      return prefix.substring(0, prefix.offsetByCodePoints(0, count));
+    }
+
     @Override
     public Operator getOperator() {
       return Operator.PREFIX;

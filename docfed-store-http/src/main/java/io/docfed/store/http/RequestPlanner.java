@@ -47,6 +47,9 @@ final class RequestPlanner {
    */
   private static final int MAX_OPTIONAL_REQUESTS = 16;
 
+  /** Servers commonly limit a URL to 8 KiB, and a character can take 12 bytes in it. */
+  private static final int MAX_VALUE_LENGTH = 256;
+
   private static final String VALIDATED = "validated";
   private static final String IMMUTABLE = "immutable";
 
@@ -330,9 +333,13 @@ final class RequestPlanner {
                 || (!isNeeded && (long) requests.size() * values.size() > MAX_OPTIONAL_REQUESTS))) {
           continue;
         }
-        requests = addParameter(requests, names.get("equals"), values);
+        if (isNeeded || values.stream().allMatch(value -> value.length() <= MAX_VALUE_LENGTH)) {
+          requests = addParameter(requests, names.get("equals"), values);
+        }
       } else if (filter instanceof FieldFilter.Prefix prefix) {
-        requests = addParameter(requests, names.get("prefix"), List.of(prefix.prefix()));
+        requests =
+            addParameter(
+                requests, names.get("prefix"), List.of(prefix.truncatePrefix(MAX_VALUE_LENGTH)));
       } else if (filter instanceof FieldFilter.Range range) {
         requests =
             range.min() == Long.MIN_VALUE

@@ -8,10 +8,15 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Capabilities;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoreConfig;
+import io.docfed.model.config.ConfigNode;
+import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
@@ -22,6 +27,7 @@ import io.docfed.model.value.Row;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
+import io.docfed.source.store.conformance.TestCatalog;
 import io.docfed.store.http.FakeService.Reply;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -100,6 +106,41 @@ class HttpStoreTest extends LicencesFixture {
     assertThat(service.listCalls())
         .extracting(call -> call.parameters().toString())
         .containsExactlyInAnyOrder("{state=[R]}", "{state=[V]}", "{ids=[a,b]}", "{ids=[c]}");
+  }
+
+  @Test
+  void keepsLongFilterValuesOutOfTheUrl() {
+    Federation federation =
+        FederationLoader.parse(
+            """
+            {document: traders, identity: {id: VARCHAR}, fields: {name: VARCHAR},
+             sources: {tested: {view: 'SELECT * FROM traders', read_only: true}}}""");
+    String yaml =
+        """
+        {url: '%s', endpoints: {traders: {path: /traders, paging: {type: none},
+         filters: {name: {equals: name, prefix: start, validated: true}}}}}""";
+    String text = "a".repeat(40_000);
+    service.setHandler(
+        call ->
+            call.parameters().toString().length() > 8000
+                ? new Reply(414, "", Map.of())
+                : Reply.of(
+                    "[{\"id\": 1, \"name\": \"%s\"}, {\"id\": 2, \"name\": \"%s\"}]"
+                        .formatted(text, text.substring(1))));
+    Fragment header = federation.getSchema().getHeader();
+    Field name = header.getField("name");
+    try (Store store =
+        new HttpStore(
+            federation.getSchema(),
+            TestCatalog.createShard(
+                federation.getSources().getFirst(),
+                "http",
+                ConfigNode.parse("options", yaml.formatted(service.getUrl())).toPlainMap()))) {
+      for (FieldFilter filter :
+          List.of(new FieldFilter.Prefix(name, text), FieldFilter.In.of(name, text))) {
+        assertThat(store.count(Selection.of(Atom.of(header, filter)), LATEST)).isEqualTo(1);
+      }
+    }
   }
 
   @Test

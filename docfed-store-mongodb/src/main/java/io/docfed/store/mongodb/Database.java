@@ -294,6 +294,12 @@ final class Database implements AutoCloseable {
     return time;
   }
 
+  /** Returns the time of the primary's latest oplog entry. */
+  BsonTimestamp readOperationTime() {
+    return requireClusterTime(
+        describeServer().get("operationTime") instanceof BsonTimestamp time ? time : null);
+  }
+
   BsonDocument describeServer() {
     return database.runCommand(new BsonDocument("hello", new BsonInt32(1)), BsonDocument.class);
   }

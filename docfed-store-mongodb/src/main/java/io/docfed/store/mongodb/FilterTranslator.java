@@ -16,6 +16,7 @@ import io.docfed.source.mapping.IdMapping;
 import io.docfed.source.scan.RowScan;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -68,6 +69,15 @@ final class FilterTranslator {
   private static final List<String> NUMBER_TYPES = List.of("double", "int", "long", "decimal");
   private static final int MAX_SEPARATE_RANGES = 32;
   private static final int OBJECT_ID_BITS = 96;
+
+  /** MongoDB limits a pattern to 16,384 bytes. */
+  private static final int MAX_PREFIX_CODE_POINTS = 1000;
+
+  /** MongoDB limits a command, which may have several lists, to 16 MiB. */
+  private static final int MAX_LIST_BYTES = 4 << 20;
+
+  /** The type, index, length and terminator of a string in a BSON array. */
+  private static final int ELEMENT_OVERHEAD_BYTES = 13;
 
   private FilterTranslator() {}
 
@@ -352,15 +362,30 @@ final class FilterTranslator {
     }
     return switch (filter) {
       case FieldFilter.Prefix prefix ->
-          field.type() == BsonField.Type.STRING ? matchPrefix(path, prefix.prefix()) : null;
+          field.type() == BsonField.Type.STRING
+              ? matchPrefix(path, prefix.truncatePrefix(MAX_PREFIX_CODE_POINTS))
+              : null;
       case FieldFilter.Range range ->
           field.type() == BsonField.Type.BOOL
               ? Filters.in(
                   path,
                   listValues(field, Stream.<Object>of(0L, 1L).filter(range::matches).toList()))
               : translateRange(field, path, range.min(), range.max());
-      case FieldFilter.In in -> translateIn(field, path, in.values(), includesInvalid);
+      case FieldFilter.In in ->
+          countTextBytes(in.values()) > MAX_LIST_BYTES
+              ? null
+              : translateIn(field, path, in.values(), includesInvalid);
     };
+  }
+
+  private static long countTextBytes(List<Object> values) {
+    return values.stream()
+        .mapToLong(
+            value ->
+                value instanceof String text
+                    ? (long) text.getBytes(StandardCharsets.UTF_8).length + ELEMENT_OVERHEAD_BYTES
+                    : 0)
+        .sum();
   }
 
   private static Object toDateBound(BsonField field, DateFormat format, long epochDay) {

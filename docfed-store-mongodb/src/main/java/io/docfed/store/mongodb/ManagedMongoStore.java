@@ -80,6 +80,9 @@ final class ManagedMongoStore extends MongoStore {
     staging = new ImportStaging(database, fragments, side);
     writeModels = new WriteModels(fragments, side);
     BsonDocument state = ManagedSetup.prepare(database, fragments, side, remapping);
+    if (RowCounts.lacksRows(database, fragments, state)) {
+      DeleteReversal.restoreDeletedRows(database, fragments, side, state);
+    }
     RowCounts.checkCounts(database, fragments, state);
     position = SideCollections.readNumber(state, SideCollections.POSITION);
     writeCount = SideCollections.readNumber(state, SideCollections.WRITE_COUNT);
@@ -184,6 +187,8 @@ final class ManagedMongoStore extends MongoStore {
         () -> {
           checkpointLastImport();
           if (importId != null) {
+            // The import counts the rows, so deleted ones must be restored first.
+            checkConnection();
             lastImportPosition = write.position();
             commit(Updates.set(SideCollections.IMPORT_POSITION, write.position()), _ -> {});
             staging.copyToTarget(importId, write.position());
@@ -399,6 +404,10 @@ final class ManagedMongoStore extends MongoStore {
       long addedCount = 0;
       for (DocumentChange change : changes) {
         addedCount += writer.applyChange(change, false);
+      }
+      if (addedCount > RowCounts.countAddedRows(fragment, changes)) {
+        // A row is missing. If another client has deleted it, it must be restored first.
+        monitor.verifyWrites(session, Deadline.createUnlimited());
       }
       if (addedCount != 0) {
         increments.add(Updates.inc(RowCounts.getProperty(fragment), addedCount));

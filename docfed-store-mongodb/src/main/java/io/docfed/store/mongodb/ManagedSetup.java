@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
@@ -24,6 +25,8 @@ final class ManagedSetup {
   static final BsonDocument GUARD =
       BsonDocument.parse(
           "{$jsonSchema: {description: 'managed by docfed: write through an amendment', not: {}}}");
+
+  private static final String PRE_IMAGES = "changeStreamPreAndPostImages";
 
   private ManagedSetup() {}
 
@@ -187,6 +190,7 @@ final class ManagedSetup {
     Set<String> paths = index.getDocument("key").keySet();
     boolean constrainsKey =
         isUnique(index)
+            || isEnabled(index, "prepareUnique")
             || (paths.equals(Set.of(SideCollections.ID)) && keyPaths.contains(SideCollections.ID));
     return constrainsKey && (index.containsKey("collation") || !paths.containsAll(keyPaths));
   }
@@ -196,7 +200,7 @@ final class ManagedSetup {
     if (equatesOtherKeys(fragment, index) || index.containsKey("expireAfterSeconds")) {
 
       throw database.createError(
-          "the index %s of %s could refuse or delete a committed change; a managed collection allows no TTL index, and unique indexes only with %s and without a collation"
+          "the index %s of %s could refuse or delete a committed change; a managed collection allows no TTL index, and indexes with unique or prepareUnique only with %s and without a collation"
               .formatted(
                   index.getString("name").getValue(),
                   fragment.collectionName(),
@@ -239,7 +243,14 @@ final class ManagedSetup {
   }
 
   private static boolean isUnique(BsonDocument index) {
-    return index.isBoolean("unique") && index.getBoolean("unique").getValue();
+    return isEnabled(index, "unique");
+  }
+
+  /** The indexes of old servers may have a number instead of a boolean. */
+  private static boolean isEnabled(BsonDocument index, String option) {
+    return index.isNumber(option)
+        ? index.getNumber(option).doubleValue() != 0
+        : BsonBoolean.TRUE.equals(index.get(option));
   }
 
   private static void createKeyIndex(Database database, MappedFragment fragment) {
@@ -263,27 +274,39 @@ final class ManagedSetup {
   }
 
   /**
-   * The new validator holds the owner's as its second conjunct, and the owner's level and action in
+   * The new validator holds the owner's as its second conjunct, and the owner's changed settings in
    * its $comment. {@link #removeGuard} and the script in docs/mongodb.md restore them from there.
    */
   private static void installGuard(Database database, String name) {
     BsonDocument options =
         Objects.requireNonNull(database.findCollectionInfo(name)).getDocument("options");
     BsonDocument validator = options.getDocument("validator", new BsonDocument());
-    BsonDocument originalSettings = options.clone();
-    originalSettings.keySet().retainAll(Set.of("validationLevel", "validationAction"));
-    if (!hasGuard(validator)) {
-      database
-          .getDatabase()
-          .runCommand(
-              new BsonDocument("collMod", new BsonString(name))
-                  .append(
-                      "validator",
-                      new BsonDocument("$and", new BsonArray(List.of(GUARD, validator)))
-                          .append("$comment", originalSettings))
-                  .append("validationLevel", new BsonString("strict"))
-                  .append("validationAction", new BsonString("error")));
+    boolean enablesPreImages =
+        DeleteReversal.isSupported(database)
+            && !isEnabled(options.getDocument(PRE_IMAGES, new BsonDocument()), "enabled");
+    if (hasGuard(validator) && !enablesPreImages) {
+      return;
     }
+    if (!hasGuard(validator)) {
+      BsonDocument originalSettings = options.clone();
+      originalSettings.keySet().retainAll(Set.of("validationLevel", "validationAction"));
+      validator =
+          new BsonDocument("$and", new BsonArray(List.of(GUARD, validator)))
+              .append("$comment", originalSettings);
+    }
+    BsonDocument command =
+        new BsonDocument("collMod", new BsonString(name))
+            .append("validator", validator)
+            .append("validationLevel", new BsonString("strict"))
+            .append("validationAction", new BsonString("error"));
+    if (enablesPreImages) {
+      command.append(PRE_IMAGES, new BsonDocument("enabled", BsonBoolean.TRUE));
+      validator
+          .computeIfAbsent("$comment", _ -> new BsonDocument())
+          .asDocument()
+          .append(PRE_IMAGES, new BsonDocument("enabled", BsonBoolean.FALSE));
+    }
+    database.getDatabase().runCommand(command);
   }
 
   /** Restores the owner's validator, unless the collection is missing or has no guard. */

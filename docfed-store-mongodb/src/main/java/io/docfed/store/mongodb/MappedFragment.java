@@ -120,22 +120,15 @@ record MappedFragment(
         database.isViewWithCollation(collectionName));
   }
 
-  /**
-   * Returns the collation for queries, or null for that of the view. Throws SOURCE_ERROR if the
-   * view's collation would decide the order of rows.
-   */
-  @Nullable Collation chooseCollation(Database database) {
-    if (!hasViewCollation) {
-      return Database.BINARY_COLLATION;
-    }
-    for (BsonField field : listSortFields()) {
-      if (field.type() == BsonField.Type.STRING) {
-        throw database.createError(
-            "the MongoDB view %s has a collation, so it cannot sort the identity or key %s in binary order; create it without one"
-                .formatted(collectionName, field.getPath()));
-      }
-    }
-    return null;
+  /** Returns the collation for queries, or null for that of the view. */
+  @Nullable Collation chooseCollation() {
+    return hasViewCollation ? null : Database.BINARY_COLLATION;
+  }
+
+  /** Returns whether the view's collation decides how the server sorts and compares ids or keys. */
+  boolean hasCollatedKeys() {
+    return hasViewCollation
+        && listSortFields().stream().anyMatch(field -> field.type() == BsonField.Type.STRING);
   }
 
   Fragment getFragment() {

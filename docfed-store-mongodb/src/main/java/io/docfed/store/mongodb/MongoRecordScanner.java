@@ -1,8 +1,6 @@
 package io.docfed.store.mongodb;
 
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.mongodb.client.MongoCursor;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Source;
@@ -74,15 +72,12 @@ final class MongoRecordScanner extends ReadOnlyScanner implements RecordScanner 
   public Stream<ScannedRecord> scanRecords(List<RowScan> scans) {
     scans.forEach(this::prepareScan);
     MappedFragment fragment = getFragment(scans.getFirst().atom().fragment());
-    MongoCursor<BsonDocument> cursor = openCursor(scans);
-    return Streams.stream(
-            Iterators.transform(
-                cursor,
-                document ->
-                    new ScannedRecord(
-                        fragment.readId(document),
-                        scans.stream().map(scan -> readRows(document, scan)).toList())))
-        .onClose(cursor::close);
+    return readDocuments(scans)
+        .map(
+            document ->
+                new ScannedRecord(
+                    fragment.readId(document),
+                    scans.stream().map(scan -> readRows(document, scan)).toList()));
   }
 
   /**

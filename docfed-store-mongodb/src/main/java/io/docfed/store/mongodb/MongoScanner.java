@@ -73,19 +73,32 @@ abstract class MongoScanner implements RowScanner {
     MappedFragment fragment = getFragment(scan.atom().fragment());
 
     List<BsonField> fields = fragment.selectFields(scan.fields());
-    MongoCursor<BsonDocument> cursor = openCursor(List.of(scan));
+    Stream<BsonDocument> documents = readDocuments(List.of(scan));
     ScanBatches.LengthRecorder lengths = database.scanBatches.new LengthRecorder(scan);
     return Streams.stream(
             Iterators.concat(
                 Iterators.transform(
-                    cursor,
+                    documents.iterator(),
                     document -> {
                       List<ScannedRow> rows = fragment.readRows(document, fields);
                       lengths.addDocument(rows);
                       return rows.iterator();
                     })))
         .onClose(lengths::publishLengths)
-        .onClose(cursor::close);
+        .onClose(documents::close);
+  }
+
+  /** Returns the documents that any of the scans needs, in their order. The caller closes it. */
+  final Stream<BsonDocument> readDocuments(List<RowScan> scans) {
+    MappedFragment fragment = getFragment(scans.getFirst().atom().fragment());
+    return fragment.hasCollatedKeys()
+        ? Streams.stream(new CollatedViewCursor(fragment, scans, this::streamCursor))
+        : streamCursor(scans);
+  }
+
+  private Stream<BsonDocument> streamCursor(List<RowScan> scans) {
+    MongoCursor<BsonDocument> cursor = openCursor(scans);
+    return Streams.stream(cursor).onClose(cursor::close);
   }
 
   MongoCursor<BsonDocument> openCursor(List<RowScan> scans) {
@@ -108,7 +121,7 @@ abstract class MongoScanner implements RowScanner {
     }
     RowScan first = scans.getFirst();
     MappedFragment fragment = getFragment(first.atom().fragment());
-    List<String> sortPaths = fragment.listSortPaths();
+    List<String> sortPaths = fragment.hasCollatedKeys() ? List.of() : fragment.listSortPaths();
     return find(fragment, FilterTranslator.matchAny(fragment, first, filters))
         .projection(MappedFragment.projectPaths(paths))
         .sort(first.descending() ? Sorts.descending(sortPaths) : Sorts.ascending(sortPaths))
@@ -118,7 +131,7 @@ abstract class MongoScanner implements RowScanner {
   @Override
   public OptionalLong countItems(Fragment collection, DocumentId id) {
     MappedFragment fragment = getFragment(collection);
-    if (fragment.arrayPath() != null) {
+    if (fragment.arrayPath() != null || fragment.hasCollatedKeys()) {
       return OptionalLong.empty();
     }
     MongoCollection<BsonDocument> rows = getCollection(fragment.collectionName());
@@ -127,7 +140,7 @@ abstract class MongoScanner implements RowScanner {
             fragment.identity().getPath(),
             FilterTranslator.toIdValue(fragment.identity(), fragment.mapping().toExternalId(id)));
     CountOptions options =
-        new CountOptions().collation(fragment.chooseCollation(database)).comment(comment);
+        new CountOptions().collation(fragment.chooseCollation()).comment(comment);
     return OptionalLong.of(
         session == null
             ? rows.countDocuments(filter, options)
@@ -196,6 +209,9 @@ abstract class MongoScanner implements RowScanner {
 
   @Override
   public IdRange estimateIdRange() {
+    if (fragments.getFirst().hasCollatedKeys()) {
+      return IdRange.ALL;
+    }
     DocumentId first = findEdgeId(false);
     DocumentId last = findEdgeId(true);
     return first == null || last == null ? IdRange.ALL : IdRange.closed(first, last);
@@ -221,7 +237,7 @@ abstract class MongoScanner implements RowScanner {
   }
 
   final FindIterable<BsonDocument> find(MappedFragment fragment, Bson filter) {
-    return find(fragment.collectionName(), filter).collation(fragment.chooseCollation(database));
+    return find(fragment.collectionName(), filter).collation(fragment.chooseCollation());
   }
 
   final FindIterable<BsonDocument> find(String collectionName, Bson filter) {

@@ -1,5 +1,6 @@
 package io.docfed.store.mongodb;
 
+import io.docfed.model.change.DocumentChange;
 import java.util.List;
 import org.bson.BsonDocument;
 
@@ -16,6 +17,24 @@ final class RowCounts {
 
   static long countExactly(Database database, MappedFragment fragment) {
     return database.getCollectionWithoutTimeout(fragment.collectionName()).countDocuments();
+  }
+
+  /** Returns how many rows the changes insert into the fragment, less those that they delete. */
+  static long countAddedRows(MappedFragment fragment, List<DocumentChange> changes) {
+    return changes.stream()
+        .flatMap(change -> change.rows().stream())
+        .filter(row -> row.fragmentIndex() == fragment.getFragment().index())
+        .mapToLong(row -> row.after() == null ? -1 : row.before() == null ? 1 : 0)
+        .sum();
+  }
+
+  /** Returns whether a collection seems to have fewer rows than the state records. */
+  static boolean lacksRows(Database database, List<MappedFragment> fragments, BsonDocument state) {
+    return fragments.stream()
+        .anyMatch(
+            fragment ->
+                database.getCollection(fragment.collectionName()).estimatedDocumentCount()
+                    < SideCollections.readNumber(state, getProperty(fragment)));
   }
 
   /** Throws SOURCE_ERROR if a count differs from the state's. No write may overlap the call. */

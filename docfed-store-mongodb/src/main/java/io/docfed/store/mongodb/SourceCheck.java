@@ -53,7 +53,11 @@ final class SourceCheck {
           fragment,
           fragment.fields());
       if (database.isView(fragment.collectionName())) {
-        var _ = fragment.detectViewCollation(database).chooseCollation(database);
+        if (fragment.detectViewCollation(database).hasCollatedKeys()) {
+          warnings.add(
+              "the view %s has a collation, so each page of a search reads the ids of all its matches; create it without one"
+                  .formatted(fragment.collectionName()));
+        }
         if (lacksSnapshots) {
           findStableIndexWarning(database, fragment).ifPresent(warnings::add);
         }

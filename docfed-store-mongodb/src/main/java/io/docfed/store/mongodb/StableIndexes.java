@@ -49,8 +49,8 @@ final class StableIndexes {
           "$redact",
           "$sort");
 
-  /** A value that no view's own pipeline compares with. */
-  private static final String PROBE_PREFIX = "docfed-index-probe-";
+  /** Starts the values that no view's own pipeline compares with. */
+  private static final String PROBE_PREFIX = "7391046285";
 
   private final List<BsonDocument> indexes;
 
@@ -95,7 +95,12 @@ final class StableIndexes {
     List<Bson> filters = new ArrayList<>();
     for (int i = 0; i < paths.size(); i++) {
       // A single value can get a plan that reports no bounds.
-      filters.add(Filters.in(paths.get(i), PROBE_PREFIX + i, PROBE_PREFIX + i + "b"));
+      List<String> texts = List.of(PROBE_PREFIX + i + "0", PROBE_PREFIX + i + "1");
+      // Under a view's collation, strings have other bounds or use no index.
+      filters.add(
+          fragment.listSortFields().get(i).type() == BsonField.Type.STRING
+              ? Filters.in(paths.get(i), texts)
+              : Filters.in(paths.get(i), texts.stream().map(Long::valueOf).toList()));
     }
     BsonDocument plan =
         view.find(Filters.and(filters)).explain(BsonDocument.class, ExplainVerbosity.QUERY_PLANNER);

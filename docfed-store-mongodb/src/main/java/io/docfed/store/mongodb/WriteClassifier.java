@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -89,6 +90,14 @@ final class WriteClassifier {
 
   /** Returns the checkpoint after the batch, or throws SOURCE_ERROR if another client wrote. */
   Checkpoint verifyBatch(Checkpoint start, ChangeFeed.Batch batch) {
+    return verifyBatch(start, batch, _ -> false);
+  }
+
+  /** Accepts another client's delete of a row outside an import if acceptsDelete does. */
+  Checkpoint verifyBatch(
+      Checkpoint start,
+      ChangeFeed.Batch batch,
+      Predicate<ChangeStreamDocument<BsonDocument>> acceptsDelete) {
     Checkpoint current = start;
     Set<BsonValue> importedKeys = new HashSet<>();
     for (ChangeStreamDocument<BsonDocument> event : batch.events()) {
@@ -109,7 +118,9 @@ final class WriteClassifier {
         Object id =
             fragment.identity().readExternalValue(Objects.requireNonNull(event.getFullDocument()));
         importedKeys.add(SideCollections.toKey(fragment.mapping().toDocumentId(id)));
-      } else if (!(isImporting && name.equals(side.getVersionsName()) && isUpsert(type))) {
+      } else if (isImporting
+          ? !(name.equals(side.getVersionsName()) && isUpsert(type))
+          : !(fragment != null && type == OperationType.DELETE && acceptsDelete.test(event))) {
         throw createError(
             "%s in the collection %s at %s"
                 .formatted(

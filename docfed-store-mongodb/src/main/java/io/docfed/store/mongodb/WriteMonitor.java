@@ -1,5 +1,6 @@
 package io.docfed.store.mongodb;
 
+import org.bson.conversions.Bson;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.WriteConcern;
@@ -47,7 +48,6 @@ final class WriteMonitor implements AutoCloseable {
   /** The fragments whose collections end the ids and the names. */
   private static final String FRAGMENT_INDEXES = "fragment_indexes";
 
-  private static final int CHANGE_STREAM_HISTORY_LOST = 286;
   private static final long POLL_INTERVAL_MILLIS = 500;
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -75,7 +75,11 @@ final class WriteMonitor implements AutoCloseable {
     this.database = database;
     checkpoints = database.getCollection(side.getCheckpointName());
     classifier = new WriteClassifier(database, fragments, side, state);
-    feed = new ChangeFeed(database, classifier.listCollectionNames(), classifier.listEventPaths());
+    feed =
+        new ChangeFeed(
+            database,
+            ChangeFeed.matchCollections(classifier.listCollectionNames()),
+            classifier.listEventPaths());
     for (String name : classifier.listCollectionNames()) {
       BsonDocument info = database.findCollectionInfo(name);
       if (info == null) {
@@ -99,10 +103,7 @@ final class WriteMonitor implements AutoCloseable {
             formatCheckpoint(verified),
             new ReplaceOptions().upsert(true));
       } else {
-        verified =
-            new Checkpoint(
-                stored.getTimestamp(TIME),
-                SideCollections.readNumber(stored, SideCollections.IMPORT_POSITION));
+        verified = parseCheckpoint(stored);
         if (!hasRecreatedCollection(stored)) {
           // An edit may have appended, withdrawn or replaced a collection.
           checkpoints.updateOne(
@@ -169,12 +170,39 @@ final class WriteMonitor implements AutoCloseable {
       BsonDocument info = database.findCollectionInfo(fragment.collectionName());
       if (info != null
           && !storedIds.get(index).equals(getCollectionId(info))
-          && database.findCollectionInfo(storedName) == null) {
+          && database.findCollectionInfo(storedName) == null
+          && !(isRestored(database, side, stored)
+              && RenameHistory.isRenamed(database, storedName, fragment.collectionName()))) {
         throw database.createError(
             "its collection %s is missing, and %s is not that collection under a new name; restore the database, or drop the collection %s if every document has its latest values"
                 .formatted(storedName, fragment.collectionName(), side.getCheckpointName()));
       }
     }
+  }
+
+  /** Returns the stored checkpoint, or null if there is none or the database was restored. */
+  static @Nullable Checkpoint findCheckpoint(Database database, SideCollections side) {
+    BsonDocument stored = database.getCollection(side.getCheckpointName()).find().first();
+    return stored == null || isRestored(database, side, stored) ? null : parseCheckpoint(stored);
+  }
+
+  /** Returns the update that moves the stored checkpoint. */
+  static Bson createCheckpointUpdate(Checkpoint checkpoint) {
+    return Updates.combine(
+        Updates.set(TIME, checkpoint.time()),
+        Updates.set(SideCollections.IMPORT_POSITION, checkpoint.pendingImport()));
+  }
+
+  private static Checkpoint parseCheckpoint(BsonDocument stored) {
+    return new Checkpoint(
+        stored.getTimestamp(TIME),
+        SideCollections.readNumber(stored, SideCollections.IMPORT_POSITION));
+  }
+
+  /** A restore gives every collection a new UUID. */
+  private static boolean isRestored(Database database, SideCollections side, BsonDocument stored) {
+    BsonDocument info = database.findCollectionInfo(side.getStateName());
+    return info == null || !stored.getArray(COLLECTION_IDS).contains(getCollectionId(info));
   }
 
   private static BsonBinary getCollectionId(BsonDocument info) {
@@ -279,7 +307,7 @@ final class WriteMonitor implements AutoCloseable {
     } catch (RuntimeException e) {
       // The next call reads the same events, so a write of another client fails it too.
       feed.closeCursor();
-      if (e instanceof MongoException cause && cause.getCode() == CHANGE_STREAM_HISTORY_LOST) {
+      if (e instanceof MongoException cause && cause.getCode() == ChangeFeed.HISTORY_LOST_CODE) {
         throw database.createError(
             "the oplog no longer reaches back to the node's checkpoint; restore the database, or drop the collection %s if no other client has written"
                 .formatted(checkpoints.getNamespace().getCollectionName()));

@@ -7,7 +7,11 @@ import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.model.Filters;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
@@ -16,9 +20,12 @@ import io.docfed.source.store.StoreWrite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +74,71 @@ class ForeignWriteTest extends PaymentsFixture {
       assertReadFails(store);
       assertThat(write).isNotDone().succeedsWithin(Duration.ofMinutes(1));
     }
-    assertFails(() -> openStore(false), ErrorCode.SOURCE_ERROR, "has 2 documents instead of 3");
+    try (Store store = openStore(false)) {
+      assertThat(store.count(large, LATEST)).isEqualTo(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresDeletedDocumentsWithTheirUnmappedProperties(boolean usesTransaction) {
+    // More than one batch of the change stream.
+    payments.insertMany(
+        IntStream.range(10, 10_500)
+            .mapToObj(
+                id ->
+                    BsonDocument.parse(
+                        "{id: %d, number: 1, status: 'P', amount: 5, unmapped: [%d]}"
+                            .formatted(id, id)))
+            .toList());
+    openStore(false).close();
+    Set<BsonDocument> expected = payments.find().into(new HashSet<>());
+    try (ClientSession session = server.getClient().startSession()) {
+      if (usesTransaction) {
+        session.withTransaction(() -> payments.deleteMany(session, Filters.gt("id", 10)));
+      } else {
+        payments.deleteMany(Filters.empty());
+      }
+    }
+    try (Store store = openStore(false)) {
+      assertThat(store.count(large, LATEST)).isEqualTo(expected.size());
+    }
+    assertThat(payments.find().into(new HashSet<>()).equals(expected)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesACommitToADeletedRowOnlyAfterRestoringIt(boolean deletesRow) {
+    Row row = Row.of(1L, "PAID", 500L, 0L);
+    StoreWrite write =
+        createWrite(
+            2,
+            new DocumentChange(
+                DocumentId.of(2),
+                List.of(
+                    new RowChange(1, row, deletesRow ? null : Row.of(1L, "UNPAID", 500L, 0L)))));
+    try (Store store = openFilledStore()) {
+      runCommand(DELETE);
+      assertFails(() -> store.write(write), ErrorCode.SOURCE_ERROR, "another client wrote");
+    }
+    try (Store store = openStore(false)) {
+      assertThat(store.count(large, LATEST)).isEqualTo(2);
+      store.write(write);
+      runCommand(DELETE.replace("id: 2", "id: 1"));
+    }
+    try (Store store = openStore(false)) {
+      assertThat(store.count(large, LATEST)).isEqualTo(1);
+      assertThat(payments.countDocuments()).isEqualTo(deletesRow ? 1 : 2);
+    }
+  }
+
+  @Test
+  void restoresNothingIfAnotherClientHasAlsoUpdated() {
+    openFilledStore().close();
+    runCommand(DELETE);
+    runCommand(UPDATE.replace("id: 2", "id: 1"));
+    assertFails(() -> openStore(false), ErrorCode.SOURCE_ERROR, "has 1 documents instead of 2");
+    assertThat(payments.countDocuments()).isEqualTo(1);
   }
 
   @ParameterizedTest

@@ -27,12 +27,16 @@ import io.docfed.model.value.Row;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a write leaves of the owner's documents, and what the owner's indexes refuse. */
 class OwnerDocumentTest extends PaymentsFixture {
@@ -279,6 +283,46 @@ class OwnerDocumentTest extends PaymentsFixture {
     payments.drop();
     assertThatThrownBy(this::importAndInsertIntoCopy)
         .hasMessageContaining("copy is not that collection under a new name");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsARestoredCollectionUnderANewNameOnlyIfItWasRenamed(boolean isRenamed) {
+    insert("{id: 1, number: 1, amount: 0.5, note: 'a'}");
+    open(ITEMS).close();
+    Map<String, List<BsonDocument>> dump = new HashMap<>();
+    for (String name : database.listCollectionNames()) {
+      dump.put(
+          name, database.getCollection(name, BsonDocument.class).find().into(new ArrayList<>()));
+    }
+    database.drop();
+    dump.forEach(
+        (name, documents) -> {
+          database.createCollection(name);
+          documents.forEach(database.getCollection(name, BsonDocument.class)::insertOne);
+        });
+    if (isRenamed) {
+      payments.renameCollection(new MongoNamespace(database.getName(), "copy"));
+      importAndInsertIntoCopy();
+    } else {
+      payments.aggregate(List.of(Aggregates.out("copy"))).toCollection();
+      payments.drop();
+      assertThatThrownBy(this::importAndInsertIntoCopy)
+          .hasMessageContaining("copy is not that collection under a new name");
+    }
+  }
+
+  @Test
+  void refusesAnImportWhileAnIndexIsBeingMadeUnique() {
+    insert("{id: 1, number: 1, amount: 0, note: 'a'}");
+    payments.createIndex(Indexes.ascending("note"));
+    try (Store store = open(ITEMS)) {
+      database.runCommand(
+          BsonDocument.parse(
+              "{collMod: 'payments', index: {name: 'note_1', prepareUnique: true}}"));
+      assertFails(() -> checkImport(store, "import", 2, "a"), ErrorCode.SOURCE_ERROR, "note_1");
+      assertThat(store.checkChanges(List.of(insertItem(2, "b")))).hasSize(1);
+    }
   }
 
   private BsonDocument readOptions(String collectionName) {

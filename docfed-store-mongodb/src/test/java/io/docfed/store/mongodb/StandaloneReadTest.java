@@ -320,7 +320,7 @@ class StandaloneReadTest {
   }
 
   @Test
-  void checkRefusesAViewWithACollationOnlyIfItsIdentityIsAString() {
+  void checkWarnsOfAViewWithACollationOnlyIfItsIdentityIsAString() {
     Federation withStringIdentity =
         FederationLoader.parse(
             """
@@ -331,10 +331,11 @@ class StandaloneReadTest {
         "{create: '%1$s_view', viewOn: 'orders', pipeline: [], collation: {locale: '%1$s'}}";
     Stream.of("de", "simple")
         .forEach(locale -> database.runCommand(BsonDocument.parse(command.formatted(locale))));
-    assertThatThrownBy(() -> checkSource(withStringIdentity, "de_view"))
-        .hasMessageContaining("de_view has a collation");
-    assertThat(checkSource(withStringIdentity, "simple_view")).isNotEmpty();
-    assertThat(checkSource("de_view")).isNotEmpty();
+    assertThat(checkSource(withStringIdentity, "de_view"))
+        .anyMatch(warning -> warning.contains("de_view has a collation"));
+    assertThat(checkSource(withStringIdentity, "simple_view"))
+        .noneMatch(warning -> warning.contains("collation"));
+    assertThat(checkSource("de_view")).noneMatch(warning -> warning.contains("collation"));
   }
 
   @Test

@@ -8,17 +8,22 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.schema.DataType;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -96,16 +101,49 @@ class ViewCollationTest extends PaymentsFixture {
   }
 
   @Test
-  void refusesAStringIdentity() {
-    insert(ITEM.formatted("'a'"));
+  void readsStringIdsAndKeysInBinaryOrder() {
+    Federation withStrings =
+        FederationLoader.parse(
+            """
+            {document: invoices, identity: {id: VARCHAR}, fields: {status: VARCHAR}, collections: {payments: {code: VARCHAR}},
+             sources: {tested: {view: 'SELECT id, payments FROM invoices', read_only: true},
+                       headers: {view: 'SELECT id, status FROM invoices'}}}""");
+    Fragment items = withStrings.getSchema().getCollection("payments");
+    List<String> texts = List.of("-b", "10", "9", "A", "B", "a", "a-", "b");
+    for (String id : texts.reversed()) {
+      texts.reversed().forEach(code -> insert("{id: '%s', code: '%s'}".formatted(id, code)));
+    }
+    // More ids than one listing keeps.
+    payments.insertMany(
+        IntStream.range(0, 2 * CollatedViewCursor.FIRST_LISTING_SIZE)
+            .mapToObj(index -> BsonDocument.parse("{id: 'x%d', code: 'a'}".formatted(index)))
+            .toList());
     replaceCollectionWithView();
+    List<DocumentId> ids = texts.stream().<DocumentId>map(DocumentId::of).toList();
     try (Store store =
         server.openStore(
-            createSchema(DataType.VARCHAR),
-            createSource(true),
-            database,
-            createOptions(Map.of()))) {
-      assertFails(() -> store.count(large, LATEST), ErrorCode.SOURCE_ERROR, "has a collation");
+            withStrings.getSchema(), withStrings.findSource("tested"), database, Map.of())) {
+      assertThat(store.count(Selection.of(), LATEST))
+          .isEqualTo(ids.size() + 2L * CollatedViewCursor.FIRST_LISTING_SIZE);
+      Selection range = Selection.of().withRange(IdRange.closed(ids.get(2), ids.get(6)));
+      assertThat(
+              store
+                  .find(new Subquery.Find(range, Order.IDENTITY_ASCENDING, 3, List.of()), LATEST)
+                  .ids())
+          .containsExactlyElementsOf(ids.subList(2, 5));
+      assertThat(
+              store
+                  .find(new Subquery.Find(range, new Order(null, true), 3, List.of()), LATEST)
+                  .ids())
+          .containsExactlyElementsOf(ids.subList(4, 7));
+      RowProjection projection = RowProjection.of(items, items.fields());
+      FetchResult result =
+          store.fetch(
+              new Subquery.Fetch(IdList.of(DocumentId.of("a")), List.of(projection), "9", 1000),
+              LATEST);
+      assertThat(result.readRows(0, 0, projection))
+          .map(Row::getKey)
+          .containsExactlyElementsOf(texts.subList(3, 8));
     }
   }
 
