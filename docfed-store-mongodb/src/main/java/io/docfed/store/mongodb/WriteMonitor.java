@@ -1,6 +1,5 @@
 package io.docfed.store.mongodb;
 
-import org.bson.conversions.Bson;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.WriteConcern;
@@ -29,6 +28,7 @@ import org.bson.BsonInt64;
 import org.bson.BsonObjectId;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
+import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
