@@ -75,3 +75,19 @@ MongoDB reads go to the primary, whatever the URL's read preference is, and a di
 - **A version property for standalone MongoDB.** Without transactions, its owner cannot change the version and another collection atomically. A replica set of one member is the simpler remedy.
 - **MongoDB's write counters.** `$collStats` counts an operation when it ends, so it misses one that is running.
 - **`SOURCE_UNREACHABLE` for a refusal.** The mediator drops that error's reason, and counts the replica as not ready, also for other queries.
+
+## Results
+
+The five scripts no longer get a wrong answer. Four are refused, and name the option to set. In the fifth, the page numbers get all rows, and the opaque link is refused.
+
+On a running cluster, a service switched one order between two states before 30% of its requests. Nine conditions over its header and items, each as a listing and as a count, ran 40 times:
+
+| Configuration | Right | Refused | Wrong |
+|---|--:|--:|--:|
+| One response | 720 | 0 | 0 |
+| `document_version` | 714 | 6 | 0 |
+| Two endpoints without a proof | 389 | 331 | 0 |
+
+The last row's right answers read one endpoint, or were empty after the first. Behind nginx with `proxy_cache_valid`, a query showed the owner's deletion while a direct request still got the cached rows, with and without `Cache-Control` from the service.
+
+**Cost.** Two fragments in one response take one request instead of four. With a version or an immutable fragment they take four, as before. A standalone MongoDB's lookup now scans the collection if the identity's only index has a further, mutable key: the repeated search that made such an index usable was a guess too.

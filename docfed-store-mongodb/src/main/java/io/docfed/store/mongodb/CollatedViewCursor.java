@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -67,7 +68,7 @@ final class CollatedViewCursor extends AbstractIterator<BsonDocument> {
     return documents.next();
   }
 
-  private TreeSet<DocumentId> listNextIds() {
+  private SortedSet<DocumentId> listNextIds() {
     TreeSet<DocumentId> ids = new TreeSet<>(idOrder);
     hasListedAll = true;
     if (first.ids() != null) {
