@@ -88,15 +88,19 @@ final class DeleteReversal {
     try {
       readDeletes(deletes -> deleteCount += deletes.size());
       return deleteCount > 0;
-    } catch (DocfedException | MongoException e) {
-      if (e instanceof DocfedException known
-          ? known.getCode() != ErrorCode.SOURCE_ERROR
-          : ((MongoException) e).getCode() != ChangeFeed.HISTORY_LOST_CODE) {
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR) {
         throw e;
       }
-      LOG.debug("Cannot restore the deleted documents of source {}", database.getSource(), e);
-      return false;
+      LOG.debug(
+          "Source {} has writes of other clients that are no deletes", database.getSource(), e);
+    } catch (MongoException e) {
+      if (e.getCode() != ChangeFeed.HISTORY_LOST_CODE) {
+        throw e;
+      }
+      LOG.debug("The oplog of source {} does not reach its checkpoint", database.getSource(), e);
     }
+    return false;
   }
 
   private void reverseDeletes() {
