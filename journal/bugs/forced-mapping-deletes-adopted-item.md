@@ -10,4 +10,6 @@
 
 **No fix was built.** The adoption's test, which takes a row with unlogged values for the owner's, does not carry over: under a new mapping a stale row can have other values too, and would undo an acknowledged delete. Recording the omitted keys at the adoption, or reading the old table, is untried.
 
-**Test.** The script of this name, which is expected to fail.
+**Fix.** The replay is deleted. [A rebaseline](../rebaseline.md) writes no row, lists each amendment that the database lacks, and exports it as a request.
+
+**Test.** `RebaselineTest.anotherTableKeepsTheItemThatAnEarlierRebaselineHasAccepted`.

@@ -1,6 +1,6 @@
 # The forced adoption of an older copy omits amendments and drops
 
-`operator/forced-older-copy-omits-amendments`, open
+`operator/forced-older-copy-omits-amendments`, fixed
 
 **Found by** a model developer, by reading, as a limit of [keeping the owner's changes](forced-adoption-recreates-partial-document.md). A model tester of the operator area found the third case, also by reading.
 
@@ -14,6 +14,6 @@
 
 **Cause.** A forced adoption serves both to repair an older copy and to accept the owner's changes. In these cases the two have the same input and need opposite results, and the replay leaves the rows as they are. It logs a warning in the first two.
 
-**Why it is open.** No rule on the rows and the log is right for both. Repeating every change is the earlier design, which [recreated partial documents, deleted the owner's rows](forced-adoption-recreates-partial-document.md) and [deleted imports](forced-adoption-deletes-import.md). A fix needs the operator to state which kind of database is forced, which was not built. Even then, the log lacks a missing document's unamended items.
+**Fix.** The replay is deleted. [A rebaseline](../rebaseline.md) writes no row, lists each amendment that the database lacks, and exports it as a request.
 
-**Test.** `known-issues/known/forced-older-copy-omits-amendments.py` shows the first two cases as an expected failure. The third needs the earlier release.
+**Test.** `RebaselineTest.listsTheAmendmentsOfACopyFromBeforeTheFirstAdoption`.

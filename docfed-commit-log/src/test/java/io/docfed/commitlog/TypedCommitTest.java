@@ -126,6 +126,17 @@ class TypedCommitTest {
   }
 
   @Test
+  void baselineIsRejectedAfterAChangeOfItsShardOnly() {
+    assertThat(commitAt(log.readHead(NO_DEADLINE), "west")).isEqualTo(new Decision.Accepted(1));
+
+    assertThatThrownBy(
+            () -> log.commitBaseline("west", 0, "west", new byte[0], IdRange.ALL, _ -> false, NO_DEADLINE))
+        .hasMessageContaining("commit 1 has changed shard west");
+    assertThat(log.commitBaseline("east", 0, "east", new byte[0], IdRange.ALL, _ -> false, NO_DEADLINE))
+        .isEqualTo(2);
+  }
+
+  @Test
   void definitionReplacesOnlyThePreviousVersionAndConflictsWithEveryWrite() {
     assertThat(commitDefinition(2, 10)).isEqualTo(new Decision.Accepted(1));
     LogHead head = log.readHead(NO_DEADLINE);

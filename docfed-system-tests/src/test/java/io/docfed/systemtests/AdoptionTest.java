@@ -17,8 +17,8 @@ import io.docfed.systemtests.fixture.MongoDatabases;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PortRange;
 import io.docfed.systemtests.fixture.PostgresServer;
+import io.docfed.systemtests.fixture.Rebaselines;
 import io.docfed.systemtests.fixture.RegionDatabases;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +81,7 @@ class AdoptionTest {
 
   @ParameterizedTest
   @ValueSource(strings = {STALE_UPDATE, TRUNCATION})
-  void overrideReplacesTheRowsOfTheFirstReplica(String change) throws Exception {
+  void rebaselineReplacesTheRowsOfTheFirstReplica(String change) throws Exception {
     try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
       startOnCopy(federation, FIRST, change);
       if (change.equals(TRUNCATION)) {
@@ -91,13 +91,12 @@ class AdoptionTest {
       startOnCopy(federation, SECOND, "SELECT");
       assertRefused(federation, SECOND);
 
-      String reason = getStatus(federation, SECOND).get("reason").asText();
-      Path overrideFile = Files.createFile(Path.of(reason.replaceFirst(".*create the file ", "")));
+      acceptLastCopy(federation, SECOND);
       waitForState(federation, SECOND, "ready");
       if (change.equals(STALE_UPDATE)) {
         waitForState(federation, FIRST, "recovering");
       }
-      assertThat(overrideFile).doesNotExist();
+      
 
       startOnCopy(federation, FIRST, TRUNCATION);
       assertAccepted(federation, FIRST);
@@ -147,12 +146,11 @@ class AdoptionTest {
   }
 
   @Test
-  void overrideAdoptsAnEmptyDatabaseWithoutTheOtherReplica() throws Exception {
+  void rebaselineAcceptsAnEmptyDatabaseWithoutTheOtherReplica() throws Exception {
     try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
       startOnCopy(federation, FIRST, TRUNCATION);
       assertWaiting(federation, FIRST, SECOND + " does not answer");
-      String reason = getStatus(federation, FIRST).get("reason").asText();
-      Files.createFile(Path.of(reason.replaceFirst(".*create the file ", "")));
+      acceptLastCopy(federation, FIRST);
       assertAccepted(federation, FIRST);
       startOnCopy(federation, SECOND, TRUNCATION);
       assertAccepted(federation, SECOND);
@@ -416,7 +414,7 @@ class AdoptionTest {
   }
 
   @Test
-  void forcedAdoptionOfMongoDatabaseReplaysAnAmendment(@TempDir Path directory) throws Exception {
+  void rebaselineOfMongoDatabaseExportsAnAmendment(@TempDir Path directory) throws Exception {
     assumeTrue(MongoDatabases.isInstalled(), "MongoDB is not installed");
     try (PortRange ports = PortRange.reserve();
         MongoDatabases mongo = new MongoDatabases(directory, "127.0.0.1", ports.firstPort())) {
@@ -432,8 +430,7 @@ class AdoptionTest {
 
         startOnMongo(federation, first, "{id: 2, region: 'N', reference: 'b'}");
         assertRefused(federation, FIRST);
-        String reason = getStatus(federation, FIRST).get("reason").asText();
-        Files.createFile(Path.of(reason.replaceFirst(".*create the file ", "")));
+        new Rebaselines(federation, config).acceptAndRestart(FIRST).sendRequests(federation.getClient(0));
         waitForState(federation, FIRST, "ready");
         assertThat(queryOrders(federation).getColumn("reference")).containsExactly("new", "b");
       }
@@ -473,6 +470,14 @@ class AdoptionTest {
         .withObject("/sources/north/store")
         .set("options", Json.MAPPER.valueToTree(server.getStoreOptions(urlDatabase)));
     federation.startNode(node, nodeConfig);
+  }
+
+  private void acceptLastCopy(LocalFederation federation, String node) throws Exception {
+    ObjectNode nodeConfig = config.deepCopy();
+    nodeConfig
+        .withObject("/sources/north/store")
+        .set("options", Json.MAPPER.valueToTree(server.getStoreOptions("copy" + (databaseCount - 1))));
+    new Rebaselines(federation, nodeConfig).acceptAndRestart(node);
   }
 
   private static void eraseNode(LocalFederation federation, String node) throws Exception {

@@ -18,9 +18,9 @@ import io.docfed.systemtests.fixture.MongoDatabases;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PortRange;
 import io.docfed.systemtests.fixture.PostgresServer;
+import io.docfed.systemtests.fixture.Rebaselines;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +67,7 @@ class DatabaseEditTest {
   }
 
   @Test
-  void refusesAMappingThatChangesValuesUnlessTheAdoptionIsForced() throws Exception {
+  void refusesAMappingThatChangesValuesUntilARebaseline() throws Exception {
     startCluster(original, 1);
     client.waitUntilViewsAreBuilt();
     JsonNode expectedRows = client.sendQuery(SEARCH).requireSuccess().get("rows");
@@ -88,9 +88,7 @@ class DatabaseEditTest {
     assertThat(client.sendQuery(createSourceQuery()).requireSuccess().get("rows"))
         .isEqualTo(expectedRows);
 
-    federation.stopSource("office");
-    Files.createFile(
-        federation.getClusterFile().path().resolveSibling(OFFICE_NODE + "/data/force-adoption"));
+    new Rebaselines(federation, paris).accept(OFFICE_NODE, _ -> {});
     restartOffice(paris);
     assertThat(client.sendQuery(SEARCH).getColumn("placed_at").getFirst()).contains("08:00");
     client.waitUntilViewsAreBuilt();

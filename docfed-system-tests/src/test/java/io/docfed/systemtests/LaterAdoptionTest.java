@@ -3,7 +3,6 @@ package io.docfed.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiClient;
@@ -12,10 +11,9 @@ import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
+import io.docfed.systemtests.fixture.Rebaselines;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -82,7 +80,10 @@ class LaterAdoptionTest {
       }
 
       startOnDatabase(federation, "without_note");
-      forceAdoption(federation, "lacks the values");
+      waitForStatus(federation, "lacks the values");
+      new Rebaselines(federation, useDatabase("without_note"))
+          .acceptAndRestart(NODE)
+          .sendRequests(federation.getClient(0));
       assertThat(queryColumn(federation, "reference")).containsExactly("new", "2", "3", "4", "5");
     }
   }
@@ -131,51 +132,7 @@ class LaterAdoptionTest {
   }
 
   @Test
-  void forcedAdoptionKeepsTheFinalRowsOfALargeDocument() throws Exception {
-    server.execute("north", "ALTER TABLE lines ADD memo text");
-    config.withObject("/collections/lines").put("memo", "VARCHAR?");
-    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
-      ApiClient client = federation.getClient(0);
-      ObjectNode amendment = Json.createObject();
-      ArrayNode lines =
-          amendment
-              .putObject("create")
-              .put("region", "N")
-              .put("reference", "reused")
-              .putArray("lines");
-      for (int n = 0; n < 600; n++) {
-        lines.addObject().put("n", n).put("memo", "x".repeat(10_000));
-      }
-      client.sendAmendment("orders", 5, amendment).requireSuccess();
-      client
-          .sendAmendment("orders", 5, Json.parse("{\"set\": {\"reference\": \"last\"}}"))
-          .requireSuccess();
-      amendReference(federation, "reused").requireSuccess();
-
-      federation.eraseNode(NODE);
-      server.execute(
-          "north", "DROP SCHEMA docfed CASCADE; DELETE FROM lines WHERE n IN (0, 300, 599)");
-      // The sequence makes one write of the last part fail after its dry run, so the node resumes.
-      server.execute(
-          "north",
-          """
-          CREATE SEQUENCE attempts;
-          CREATE FUNCTION fail_once() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-            IF nextval('attempts') = 2 THEN RAISE EXCEPTION 'the write fails'; END IF; RETURN NULL;
-          END $$;
-          CREATE TRIGGER fail_once AFTER INSERT ON lines FOR EACH ROW WHEN (NEW.n = 599) EXECUTE FUNCTION fail_once()
-          """);
-      startOnDatabase(federation, "north");
-      forceAdoption(federation, "did not begin with the rows");
-      assertThat(queryColumn(federation, "reference"))
-          .containsExactly("reused", "2", "3", "4", "last");
-      assertThat(client.sendQuery("SELECT count(*) AS total FROM lines").getColumn("total"))
-          .containsExactly("600");
-    }
-  }
-
-  @Test
-  void forcedAdoptionReplacesEarlierImportsAndBackups() throws Exception {
+  void rebaselineReplacesEarlierImportsAndBackups() throws Exception {
     server.execute("north", "ALTER TABLE orders DROP clerk");
     try (LocalFederation federation =
         LocalFederation.start(
@@ -197,64 +154,15 @@ class LaterAdoptionTest {
           "SET docfed.writer = on; UPDATE docfed.journal SET value = 'copy' WHERE key = 'adopted-checksum'");
       server.execute("north", "DROP SCHEMA docfed CASCADE; INSERT INTO orders VALUES (6, 'N', 6)");
       startOnDatabase(federation, "north");
-      forceAdoption(federation, "did not begin with the rows");
+      waitForStatus(federation, "did not begin with the rows");
+      assertThat(new Rebaselines(federation, config).acceptAndRestart(NODE).requests()).isEmpty();
       assertThat(queryColumn(federation, "reference"))
           .containsExactly("new", "2", "3", "4", "5", "6");
 
       startOnDatabase(federation, "restored");
-      waitForStatus(federation, "lacks the values");
+      waitForStatus(federation, "lacks the rows");
       startOnDatabase(federation, "north");
       assertThat(queryColumn(federation, "reference")).hasSize(6);
-    }
-  }
-
-  @Test
-  void forcedAdoptionKeepsTheFinalRowsAndExpiresEarlierSnapshots() throws Exception {
-    try (LocalFederation federation = LocalFederation.start(config, List.of(), 1)) {
-      ApiClient client = federation.getClient(0);
-      amendReference(federation, "reused").requireSuccess();
-      amendReference(federation, "last").requireSuccess();
-      client
-          .sendAmendment("orders", 2, Json.parse("{\"set\": {\"reference\": \"reused\"}}"))
-          .requireSuccess();
-      client.sendAmendment("orders", 4, Json.parse("{\"drop\": true}")).requireSuccess();
-      ObjectNode query = ApiClient.createQuery("SELECT id FROM orders");
-      query.set("snapshot", client.sendQuery(query).requireSuccess().get("snapshot"));
-      federation.eraseNode(NODE);
-      server.execute("north", "DROP SCHEMA docfed CASCADE; INSERT INTO orders VALUES (6, 'N', 6)");
-      startOnDatabase(federation, "north");
-      forceAdoption(federation, "did not begin with the rows");
-
-      assertThat(queryColumn(federation, "reference")).containsExactly("last", "reused", "3", "6");
-      client.sendQuery(query).requireError(410, "SNAPSHOT_EXPIRED");
-    }
-  }
-
-  @Test
-  void forcedAdoptionRaisesEveryVersion() throws Exception {
-    try (LocalFederation federation =
-        LocalFederation.start(
-            config,
-            List.of(Json.parse("{\"id\": 5, \"region\": \"N\", \"reference\": \"5\"}")),
-            1)) {
-      long lastVersion = amendReference(federation, "new").requireSuccess().get("version").asLong();
-      federation.eraseNode(NODE);
-      server.execute(
-          "north",
-          "DROP SCHEMA docfed CASCADE; UPDATE orders SET reference = 'owner' WHERE id = 2");
-      startOnDatabase(federation, "north");
-      forceAdoption(federation, "did not begin with the rows");
-
-      assertThat(queryColumn(federation, "_version"))
-          .hasSize(5)
-          .allSatisfy(version -> assertThat(Long.parseLong(version)).isGreaterThan(lastVersion));
-      federation
-          .getClient(0)
-          .sendAmendment(
-              "orders",
-              2,
-              Json.parse("{\"expected_version\": 1, \"set\": {\"reference\": \"stale\"}}"))
-          .requireError(409, "VERSION_CONFLICT");
     }
   }
 
@@ -293,18 +201,15 @@ class LaterAdoptionTest {
   private void startOnDatabase(LocalFederation federation, String database) throws Exception {
     federation.eraseNode(NODE);
     waitForStatus(federation, "\"down\"");
+    federation.startNode(NODE, useDatabase(database));
+  }
+
+  private ObjectNode useDatabase(String database) {
     ObjectNode nodeConfig = config.deepCopy();
     nodeConfig
         .withObject("/sources/north/store")
         .set("options", Json.MAPPER.valueToTree(server.getStoreOptions(database)));
-    federation.startNode(NODE, nodeConfig);
-  }
-
-  private static void forceAdoption(LocalFederation federation, String reason) throws IOException {
-    waitForStatus(federation, reason);
-    Files.createFile(
-        Path.of(
-            getStatus(federation).get("reason").asText().replaceFirst(".*create the file ", "")));
+    return nodeConfig;
   }
 
   private static ApiResponse amendReference(LocalFederation federation, String reference) {

@@ -167,7 +167,7 @@ class ManagedBackupTest {
   }
 
   @Test
-  void forcedAdoptionKeepsAnImportOfADroppedId() throws Exception {
+  void rebaselineKeepsAnImportOfADroppedId() throws Exception {
     for (int id = 1; id <= 2; id++) {
       client.sendAmendment("orders", id, Json.parse("{\"drop\": true}")).requireSuccess();
     }
@@ -178,16 +178,16 @@ class ManagedBackupTest {
     server.execute(
         DATABASE, "DROP SCHEMA docfed CASCADE; INSERT INTO orders VALUES (1, 10), (3, 30)");
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes/shop"));
-    requestForcedAdoption();
+    assertThat(cluster.runCommand("source", "rebaseline", "shop", "--discard").requireSuccess())
+        .contains("lacks 1 ", "document 1: the header is not deleted");
     cluster.runUp().requireSuccess();
-
-    assertThat(readOrders().findValuesAsText("total")).containsExactly("21", "30");
+    assertThat(readOrders().findValuesAsText("total")).containsExactly("10", "21", "30");
   }
 
   @Test
-  void backupFromBeforeAForcedMappingDoesNotRestoreItsNode() throws Exception {
+  void backupFromBeforeAReplacedMappingDoesNotRestoreItsNode() throws Exception {
     runBackup().requireSuccess();
-    forceUnit();
+    replaceUnit();
     cluster.runCommand("cluster", "stop", "shop").requireSuccess();
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes/shop"));
     createEmptyDatabase();
@@ -201,14 +201,14 @@ class ManagedBackupTest {
                 .fetchStatus()
                 .get("shop")
                 .toString()
-                .matches(".*(\"ready\"|lacks the values).*"));
+                .matches(".*(\"ready\"|lacks the rows).*"));
     queryOrders().requireError(503, "SOURCE_UNREACHABLE");
   }
 
   @Test
   void restoresTheClusterWithTheMappingOfItsBackup() throws Exception {
     runBackup().requireSuccess();
-    forceUnit();
+    replaceUnit();
     deleteNodes();
     createEmptyDatabase();
     runRestore().requireSuccess();
@@ -251,21 +251,16 @@ class ManagedBackupTest {
     queryOrders().requireError(503, "SOURCE_UNREACHABLE");
   }
 
-  private void forceUnit() throws Exception {
+  private void replaceUnit() throws Exception {
     cluster.runCommand("cluster", "stop", "mediator-1", "shop").requireSuccess();
-    requestForcedAdoption();
     Path file = cluster.getDataDirectory().resolve("federation.yaml");
     JsonNode edited = new YAMLMapper().readTree(Files.readString(file));
     edited.withObject("/sources/shop/store/options/mapping/orders/fields/total").put("unit", 10);
     Files.writeString(file, edited.toString());
+    assertThat(cluster.runCommand("cluster", "up").standardError()).contains("source rebaseline shop");
+    cluster.runCommand("source", "rebaseline", "shop").requireSuccess();
     cluster.runCommand("cluster", "up").requireSuccess();
     assertThat(readOrders().findValuesAsText("total")).containsExactly("100", "200");
-  }
-
-  private void requestForcedAdoption() throws Exception {
-    Files.createFile(
-        Files.createDirectories(cluster.getDataDirectory().resolve("nodes/shop/data"))
-            .resolve("force-adoption"));
   }
 
   private void createEmptyDatabase() throws Exception {

@@ -1,6 +1,7 @@
 package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,6 +29,7 @@ import io.docfed.systemtests.fixture.MongoDatabases;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PortRange;
 import io.docfed.systemtests.fixture.PostgresServer;
+import io.docfed.systemtests.fixture.Rebaselines;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -85,30 +87,32 @@ class RemappedDatabaseTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void forcedTableWithOtherRowsGetsTheAmendments(boolean isUpgrade) throws Exception {
+    void anotherTableGetsTheAmendmentsFromTheRequests(boolean isUpgrade) throws Exception {
       try (LocalFederation federation = startWithAmendments()) {
         if (isUpgrade) {
           revertToEarlierRelease(federation);
         }
-        forceMapping(federation, OTHER_TABLE);
+        replaceMapping(federation, OTHER_TABLE);
         assertStatesAcrossRestart(federation, OTHER_TABLE, "new", "owner", "created");
       }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void forcedColumnGetsTheRequiredValueOfACreatedRow(boolean isUpgrade) throws Exception {
+    void anotherColumnNeedsTheRequiredValueOfACreatedRow(boolean isUpgrade) throws Exception {
       try (LocalFederation federation = startWithAmendments()) {
         if (isUpgrade) {
           revertToEarlierRelease(federation);
         }
-        forceMapping(federation, OTHER_COLUMN);
+        assertThatThrownBy(() -> replaceMapping(federation, OTHER_COLUMN)).hasMessageContaining("NULL");
+        server.execute("shop", "SET docfed.writer = on; UPDATE orders SET other = 'filled' WHERE id = 4");
+        replaceMapping(federation, OTHER_COLUMN);
         assertStatesAcrossRestart(federation, OTHER_COLUMN, "new", "created");
       }
     }
 
     @Test
-    void refusesAForcedColumnWithAValueOutsideTheView() throws Exception {
+    void refusesAnotherColumnWithAValueOutsideTheView() throws Exception {
       original
           .withObject("/sources/shop")
           .put(
@@ -116,9 +120,11 @@ class RemappedDatabaseTest {
               "SELECT id, total, state FROM orders WHERE state IN ('old', 'new', 'created', 'last')");
       server.execute("shop", "INSERT INTO orders VALUES (3, 7, 'old', 'unselected')");
       try (LocalFederation federation = startWithAmendments()) {
-        forceMapping(federation, OTHER_COLUMN);
-        waitForStatus(federation, "is outside the view");
-        forceMapping(federation, "{}");
+        federation.stopNode(NODE);
+        server.execute("shop", "SET docfed.writer = on; UPDATE orders SET other = 'old' WHERE id = 4");
+        assertThatThrownBy(() -> replaceMapping(federation, OTHER_COLUMN))
+            .hasMessageContaining("is outside the view");
+        federation.startNode(NODE, original);
         assertStatesAcrossRestart(federation, "{}", "new", "old", "created");
       }
     }
@@ -240,33 +246,6 @@ class RemappedDatabaseTest {
       }
     }
 
-    @Test
-    void forcedAdoptionOfEqualRowsOutdatesTheMaterializedViews() throws Exception {
-      try (LocalFederation federation = LocalFederation.start(original, List.of(), 1)) {
-        assertThat(queryStates(federation)).containsExactly("old", "old");
-        List<String> contentKeys = listContentKeys(federation);
-        federation.stopNode(NODE);
-        server.execute("shop", "DROP SCHEMA docfed CASCADE");
-        Files.createFile(getNodeFile(federation, "data/force-adoption"));
-        federation.restartNodes(original, NODE);
-        assertThat(queryStates(federation)).containsExactly("old", "old");
-        assertThat(listContentKeys(federation)).hasSize(contentKeys.size() + 1);
-      }
-    }
-
-    private static List<String> listContentKeys(LocalFederation federation) throws Exception {
-      List<String> keys = new ArrayList<>();
-      runOnLog(
-          federation,
-          (log, config) ->
-              keys.addAll(
-                  ViewRegistry.listContentKeys(
-                      config,
-                      config.getSources().getFirst(),
-                      log.readMetadata(Deadline.createUnlimited()))));
-      return keys;
-    }
-
     /** Registers the wider view as an earlier release did, and returns its federation. */
     private ObjectNode appendFieldWithoutChecksum(LocalFederation federation, String value)
         throws Exception {
@@ -308,13 +287,13 @@ class RemappedDatabaseTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void forcedCollectionWithAnotherCountGetsTheAmendments(boolean isUpgrade) throws Exception {
+    void anotherCollectionGetsTheAmendmentsFromTheRequests(boolean isUpgrade) throws Exception {
       try (LocalFederation federation = startWithAmendments()) {
         if (isUpgrade) {
           revertToEarlierRelease(federation);
         }
         insertRows("copies", 3, "owner");
-        forceMapping(federation, OTHER_TABLE);
+        replaceMapping(federation, OTHER_TABLE);
         assertStatesAcrossRestart(federation, OTHER_TABLE, "new", "owner", "created");
       }
     }
@@ -506,10 +485,15 @@ class RemappedDatabaseTest {
     return edited;
   }
 
-  private void forceMapping(LocalFederation federation, String entry) throws Exception {
-    federation.stopSource("shop");
-    Files.writeString(getNodeFile(federation, "data/force-adoption"), "");
-    federation.startNode(NODE, withMapping(entry));
+  private void replaceMapping(LocalFederation federation, String entry) throws Exception {
+    if (!Files.exists(getNodeFile(federation, "data/definition"))) {
+      // The upgrade precedes the edit.
+      federation.restartNodes(original, NODE);
+      var _ = queryStates(federation);
+    }
+    new Rebaselines(federation, withMapping(entry))
+        .acceptAndRestart(NODE)
+        .sendRequests(federation.getClient(0));
   }
 
   private void assertStatesAcrossRestart(

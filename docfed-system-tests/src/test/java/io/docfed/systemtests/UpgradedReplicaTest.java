@@ -14,7 +14,7 @@ import io.docfed.systemtests.fixture.CommitPause;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
-import java.nio.file.Files;
+import io.docfed.systemtests.fixture.Rebaselines;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -124,14 +124,12 @@ class UpgradedReplicaTest {
   }
 
   @Test
-  void forcedAdoptionEndsTheWaitAndRefusesTheOtherReplica() throws Exception {
-    Files.createFile(
-        federation.getClusterFile().path().resolveSibling(ORIGINAL_NODE + "/data/force-adoption"));
-    federation.restartNodes(createConfig("original"), ORIGINAL_NODE);
+  void rebaselineEndsTheWaitAndRefusesTheOtherReplica() throws Exception {
+    new Rebaselines(federation, createConfig("original")).acceptAndRestart(ORIGINAL_NODE);
     createOrder();
     assertThat(queryItemNumbers()).containsExactly("1", "7");
     federation.startNode(COPY_NODE, createConfig("copy"));
-    waitForRefusal(COPY_NODE, "did not begin with the rows");
+    waitForRefusal(COPY_NODE, "lacks the rows");
   }
 
   @Test

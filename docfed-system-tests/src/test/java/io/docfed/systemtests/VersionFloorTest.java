@@ -11,14 +11,13 @@ import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import io.docfed.systemtests.fixture.Rebaselines;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Forced adoptions of shop, while front and a view store the versions. */
+/** Rebaselines of shop, while front and a view store the versions. */
 class VersionFloorTest {
   private static final String NODE = "shop-s0-r0";
   private static final String FEDERATION =
@@ -40,7 +39,7 @@ class VersionFloorTest {
   VersionFloorTest() throws Exception {}
 
   @Test
-  void forcedAdoptionOfASourceWithoutVersionsRaisesEveryVersion() throws Exception {
+  void rebaselineOfASourceWithoutVersionsRaisesEveryVersion() throws Exception {
     fixture.getServer().execute("postgres", "CREATE DATABASE shop");
     fixture.getServer().execute("shop", "CREATE TABLE orders (id bigint PRIMARY KEY, total int)");
     ObjectNode config = (ObjectNode) new YAMLMapper().readTree(FEDERATION);
@@ -131,9 +130,8 @@ class VersionFloorTest {
     federation.startNode(NODE, config);
     Polling.waitUntil(
         "the node refuses its database",
-        () -> getStatus(client).toString().contains("create the file"));
-    Files.createFile(
-        Path.of(getStatus(client).get("reason").asText().replaceFirst(".*create the file ", "")));
+        () -> getStatus(client).toString().contains("docfed source rebaseline"));
+    new Rebaselines(federation, config).acceptAndRestart(NODE);
     client.waitUntilSourcesAreReachable();
     assertThat(queryNumbers(client, "SELECT total FROM orders WHERE id = 1", true))
         .containsExactly((long) total);

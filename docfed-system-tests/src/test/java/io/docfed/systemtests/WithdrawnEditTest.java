@@ -9,9 +9,9 @@ import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
+import io.docfed.systemtests.fixture.Rebaselines;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -129,7 +129,7 @@ class WithdrawnEditTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void forcedMappingKeepsTheAmendmentsOfEveryShard(boolean isWithdrawn) throws Exception {
+  void rebaselineWithEitherMappingExportsTheAmendmentsOfEveryShard(boolean isWithdrawn) throws Exception {
     server.execute(
         "south",
         "ALTER TABLE orders ADD code text DEFAULT 'unset', ALTER reference SET DEFAULT gen_random_uuid()");
@@ -148,19 +148,24 @@ class WithdrawnEditTest {
         assertThat(queryReferences(federation)).isEqualTo(expected);
       }
 
-      ObjectNode forced = isWithdrawn ? original : edited;
-      String refusedNode = isWithdrawn ? FIRST : SECOND;
-      String otherNode = isWithdrawn ? SECOND : FIRST;
-      federation.startNode(refusedNode, forced);
-      waitForStatus(federation, isWithdrawn ? 0 : 1, "force-adoption");
-      requestForcedAdoption(federation, refusedNode);
-      federation.restartNodes(forced, refusedNode, otherNode);
+      ObjectNode chosen = isWithdrawn ? original : edited;
+      federation.startNode(isWithdrawn ? FIRST : SECOND, chosen);
+      waitForStatus(federation, isWithdrawn ? 0 : 1, "docfed source rebaseline");
+      federation.stopSource("north");
+      Rebaselines rebaselines = new Rebaselines(federation, chosen);
+      Rebaselines.Result first = rebaselines.acceptAndRestart(FIRST);
+      if (!isWithdrawn) {
+        federation.startNode(SECOND, chosen);
+        waitForStatus(federation, 1, "docfed source rebaseline");
+      }
+      rebaselines.acceptAndRestart(SECOND).sendRequests(federation.getClient(0));
+      first.sendRequests(federation.getClient(0));
       assertThat(queryReferences(federation)).isEqualTo(expected);
     }
   }
 
   @Test
-  void forcedColumnGetsSwappedUniqueValuesOnceItAcceptsThem() throws Exception {
+  void anotherColumnListsTheLastValuesThatItLacks() throws Exception {
     server.execute(
         "north",
         "ALTER TABLE orders ADD code text UNIQUE CONSTRAINT no_new CHECK (code <> 'new'); UPDATE orders SET code = CASE id WHEN 4 THEN 'owner' ELSE reference END");
@@ -173,21 +178,13 @@ class WithdrawnEditTest {
       commitAmendment(federation, 3, "{'set': {'reference': 'new'}}");
       assertThat(queryReferences(federation)).containsExactly("2", "1", "new", "4");
 
-      requestForcedAdoption(federation, FIRST);
-      federation.startNode(FIRST, edited);
-      waitForStatus(federation, 0, "no_new");
-      federation.stopNode(FIRST);
-      server.execute("north", "ALTER TABLE orders DROP CONSTRAINT no_new");
-      federation.restartNodes(edited, FIRST);
-      assertThat(queryReferences(federation)).containsExactly("2", "1", "new", "owner");
-    }
-  }
+      Rebaselines.Result result = new Rebaselines(federation, edited).acceptAndRestart(FIRST);
 
-  private static void requestForcedAdoption(LocalFederation federation, String nodeName)
-      throws Exception {
-    federation.stopSource("north");
-    Files.createFile(
-        federation.getClusterFile().path().resolveSibling(nodeName + "/data/force-adoption"));
+      assertThat(queryReferences(federation)).containsExactly("1", "2", "3", "owner");
+      assertThat(result.requests())
+          .map(request -> Json.parse(request).at("/set/reference").asText())
+          .containsExactly("1", "2", "new");
+    }
   }
 
   private static void commitAmendment(LocalFederation federation, long id, String body) {

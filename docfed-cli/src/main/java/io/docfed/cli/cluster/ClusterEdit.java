@@ -20,13 +20,11 @@ import io.docfed.source.node.definition.DefinitionFile;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.wire.SourceDefinition;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * nodes have accepted, and not with the previous file, which may never have taken effect.
  */
 record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
-  /** A definition, and the node that has accepted it. */
-  private record Accepted(DefinitionRegistry.Entry entry, DefinitionFile file) {}
-
   /** Returns the federation with the ranges that an operator added only to the cluster file. */
   Federation addClusterRanges(Federation edited) {
     Federation declared = FederationLoader.parse(previous.federationText());
@@ -60,8 +55,8 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
 
   /** Throws if a node would refuse the federation. Changes no file and no database. */
   void checkFederation(Federation edited) throws IOException {
-    Map<String, Accepted> acceptedByName = readDefinitions();
-    acceptedByName.values().forEach(accepted -> accepted.entry().definition().checkFits(edited));
+    Map<String, DefinitionRegistry.Entry> acceptedByName = readDefinitions();
+    acceptedByName.values().forEach(accepted -> accepted.definition().checkFits(edited));
     for (NodeConfig node : previous.getNodes(Topology.Role.SOURCE)) {
       Shard shard = SourceNode.getShard(previous.federation(), node.node());
       DefinitionFile file = directory.getDefinitionFile(node.getName());
@@ -79,15 +74,15 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
   }
 
   /** Returns each source's newest definition. The directories of former nodes count too. */
-  private Map<String, Accepted> readDefinitions() throws IOException {
-    Map<String, Accepted> acceptedByName = new HashMap<>();
+  private Map<String, DefinitionRegistry.Entry> readDefinitions() throws IOException {
+    Map<String, DefinitionRegistry.Entry> acceptedByName = new HashMap<>();
     for (DefinitionFile file : directory.listDefinitionFiles()) {
       DefinitionRegistry.Entry entry = file.read();
       if (entry != null) {
         acceptedByName.merge(
             entry.definition().source().name(),
-            new Accepted(entry, file),
-            BinaryOperator.maxBy(Comparator.comparingInt(accepted -> accepted.entry().revision())));
+            entry,
+            BinaryOperator.maxBy(Comparator.comparingInt(DefinitionRegistry.Entry::revision)));
       }
     }
     return acceptedByName;
@@ -119,7 +114,7 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
     }
   }
 
-  private void checkDatabase(Schema schema, Shard shard, @Nullable Accepted accepted) {
+  private void checkDatabase(Schema schema, Shard shard, DefinitionRegistry.@Nullable Entry accepted) {
     SourceDefinition edited = SourceDefinition.of(schema, shard.source());
     Source before = previous.federation().findSource(shard.source().name());
     try {
@@ -129,13 +124,13 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
         var _ = StoreProvider.forSource(shard.source()).checkSource(schema, shard, false);
       }
       if (accepted != null
-          && !accepted.entry().definition().source().readOnly()
-          && (MappingChange.exists(accepted.entry().definition(), edited)
+          && !accepted.definition().source().readOnly()
+          && (MappingChange.exists(accepted.definition(), edited)
               || (before != null && !before.store().equals(shard.source().store())))
-          && !isAdoptionForced(shard.source())) {
-        new MappingChange(accepted.entry().definition(), schema, shard, Deadline.createUnlimited())
+          ) {
+        new MappingChange(accepted.definition(), schema, shard, Deadline.createUnlimited())
             .checkKeepsValues(
-                findDefinitionFile(shard).orElse(accepted.file()).getForceAdoptionFile());
+                );
       }
     } catch (DocfedException e) {
       // The node waits for its database, and repeats these checks.
@@ -143,24 +138,5 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
         throw e;
       }
     }
-  }
-
-  private Optional<DefinitionFile> findDefinitionFile(Shard shard) {
-    return previous.getNodes(Topology.Role.SOURCE).stream()
-        .filter(
-            node ->
-                SourceNode.getShard(previous.federation(), node.node())
-                    .getName()
-                    .equals(shard.getName()))
-        .findFirst()
-        .map(node -> directory.getDefinitionFile(node.getName()));
-  }
-
-  private boolean isAdoptionForced(Source source) {
-    return previous.getNodes(Topology.Role.SOURCE).stream()
-        .filter(node -> source.name().equals(node.node().source()))
-        .anyMatch(
-            node ->
-                Files.exists(directory.getDefinitionFile(node.getName()).getForceAdoptionFile()));
   }
 }

@@ -35,7 +35,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(30);
   private static final long POLL_MILLIS = 100;
 
-  /** Lets another node's forced adoption replace the mapping that a node has refused. */
+  /** A node may refuse its file briefly, while its database is being restored. */
   private static final Duration MISMATCH_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterDirectory directory;

@@ -49,6 +49,11 @@ public final class NodeDirectory implements AutoCloseable {
 
   /** Returns the directory that belongs to the node's role. */
   public Path getDataDirectory() {
+    return resolveDataDirectory(path);
+  }
+
+  /** Like {@link #getDataDirectory}, without the lock. */
+  public static Path resolveDataDirectory(Path path) {
     return path.resolve(DATA_DIRECTORY);
   }
 

@@ -3,6 +3,7 @@ package io.docfed.commitlog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
@@ -315,8 +316,12 @@ final class CommitLogClient implements CommitLog {
                         + commit.getNumber());
             case Commit.Fence _, Commit.DefinitionChange _ -> hasFence = true;
             case Commit.BulkCapture capture -> checkNotCreated(capture, isImported);
-            case Commit.DocumentChanges changes ->
-                changes.amendments().forEach(amendment -> checkNotCreated(amendment, isImported));
+            case Commit.DocumentChanges changes -> {
+              for (Commit.Amendment amendment : changes.amendments()) {
+                checkNotCreated(amendment, isImported);
+                checkShardUnchanged(amendment, change);
+              }
+            }
           }
         }
         checked = page.position();
@@ -339,6 +344,16 @@ final class CommitLogClient implements CommitLog {
             "source %s has added the document %s during the import"
                 .formatted(capture.sourceName(), change.change().id()));
       }
+    }
+  }
+
+  private static void checkShardUnchanged(Commit.Amendment amendment, CommitRecord.BulkChange change) {
+    if (change instanceof CommitRecord.Baseline baseline
+        && Iterables.any(amendment.changes(), part -> part.shardName().equals(baseline.shardName()))) {
+      throw new DocfedException(
+          ErrorCode.VERSION_CONFLICT,
+          "commit %d has changed shard %s since its rows were checked"
+              .formatted(amendment.getNumber(), baseline.shardName()));
     }
   }
 

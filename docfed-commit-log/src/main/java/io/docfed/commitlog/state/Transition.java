@@ -282,7 +282,11 @@ final class Transition {
     if (imports.isAbandoned(id)) {
       return new Decision.Aborted(0);
     }
-    if (request.checkedSnapshot() < Math.max(state.lastBulkChange, state.lastCreate)) {
+    long lastShardCommit =
+        request.change() instanceof CommitRecord.Baseline baseline
+            ? state.lastCommitByShard.getOrDefault(baseline.shardName(), 0L)
+            : 0;
+    if (request.checkedSnapshot() < Longs.max(state.lastBulkChange, state.lastCreate, lastShardCommit)) {
       return new Decision.Conflict();
     }
     long number = appendBulkChange(request.change());

@@ -335,7 +335,7 @@ final class ChangeReport {
         resetHeader();
         unknownFields.clear();
       } else if (!hasRoot(change) && rootVersion > commit.getNumber()) {
-        // An import or a forced adoption has replaced the read-only root of that time.
+        // An import or a rebaseline has replaced the read-only root of that time.
         resetHeader();
       }
       rootVersion = change == null ? 0 : getVersion(change.before);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class UnusedIds {
-  /** Also bounds how long a change that makes no commit, a forced adoption, can stay undetected. */
+  /** Also bounds how long a change that makes no commit can stay undetected. */
   private static final Duration BOUND_LIFETIME = Duration.ofSeconds(10);
 
   /** A refresh precedes the expiry, so that frequent creates always find a bound. */

@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,14 +38,21 @@ public final class ViewRegistry {
   /** Returns the initial sources' names, which the first caller's federation determines. */
   public static List<String> resolveInitialSources(
       CommitLog log, Federation federation, Map<String, byte[]> metadata, Deadline deadline) {
-    byte[] names = metadata.get(INITIAL_SOURCES_KEY);
-    if (names == null) {
-      String ownNames =
-          federation.getSources().stream().map(Source::name).collect(Collectors.joining("\n"));
-      log.putMetadata(INITIAL_SOURCES_KEY, ownNames.getBytes(StandardCharsets.UTF_8), deadline);
-      names = Objects.requireNonNull(log.readMetadata(deadline).get(INITIAL_SOURCES_KEY));
+    if (metadata.containsKey(INITIAL_SOURCES_KEY)) {
+      return listInitialSources(metadata);
     }
-    return new String(names, StandardCharsets.UTF_8).lines().toList();
+    String ownNames =
+        federation.getSources().stream().map(Source::name).collect(Collectors.joining("\n"));
+    log.putMetadata(INITIAL_SOURCES_KEY, ownNames.getBytes(StandardCharsets.UTF_8), deadline);
+    return listInitialSources(log.readMetadata(deadline));
+  }
+
+  /** Returns the initial sources' names, or none before {@link #resolveInitialSources}. */
+  public static List<String> listInitialSources(Map<String, byte[]> metadata) {
+    return new String(
+            metadata.getOrDefault(INITIAL_SOURCES_KEY, new byte[0]), StandardCharsets.UTF_8)
+        .lines()
+        .toList();
   }
 
   /** Stops every mediator whose federation file does not cover the views. */

@@ -8,7 +8,6 @@ import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
-import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Selection;
@@ -212,12 +211,6 @@ public interface Store extends AutoCloseable {
    * the store usable, and can be repeated.
    */
   default void releaseUnmappedTables() {}
-
-  /**
-   * Throws SOURCE_ERROR if a row of the fragment does not fit the view. {@link
-   * StoreProvider#openRemapped} omits this check for forced columns, which lack the amended values.
-   */
-  default void checkForcedValues(Fragment fragment) {}
 
   /** Deletes the staged documents of an import that was not attached. */
   void discardImport(String importId);

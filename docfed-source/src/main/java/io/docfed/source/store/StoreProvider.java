@@ -12,6 +12,7 @@ import io.docfed.source.mapping.Remapping;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,17 @@ public interface StoreProvider {
    */
   default byte @Nullable [] readJournalRecord(Schema schema, Shard shard, String key) {
     return null;
+  }
+
+  /**
+   * Makes a managed external database a newly adopted one: it keeps the owner's rows, and has
+   * position 0, no versions, no staged loads, and only journalRecords in its journal. No store may
+   * be open. If a row does not fit the source's views, this throws SOURCE_ERROR and changes nothing.
+   * After any other failure, the database is unchanged, or opens only after a repeated call.
+   */
+  default void resetSideState(Schema schema, Shard shard, Map<String, byte[]> journalRecords) {
+    throw new DocfedException(
+        ErrorCode.INVALID_REQUEST, "the store type %s has no rebaseline".formatted(type()));
   }
 
   /** Returns whether the external database's schema allows {@link Store#listUnmappedData}. */

@@ -43,6 +43,7 @@ final class ManagedSetup {
     database.abortEarlierTransactions();
     MongoCollection<BsonDocument> states = database.getCollection(side.getStateName());
     BsonDocument state = states.find(Filters.eq(SideCollections.STATE_ID)).first();
+    SideCollectionReset.checkFinished(database, state);
     if (state != null
         && SideCollections.readNumber(state, SideCollections.FORMAT)
             != SideCollections.FORMAT_VERSION) {
@@ -54,14 +55,11 @@ final class ManagedSetup {
               + SideCollections.FORMAT_VERSION);
     }
     WriteMonitor.addCollectionNames(database, remapping.earlierMappings(), side);
-    WriteMonitor.checkReplacedCollections(
-        database,
-        fragments.stream().filter(fragment -> !remapping.forcesTable(fragment.mapping())).toList(),
-        side);
+    WriteMonitor.checkReplacedCollections(database, fragments, side);
     PropertyCheck properties = PropertyCheck.fromState(state);
     List<MappedFragment> newFragments =
         fragments.stream()
-            .filter(fragment -> isNew(fragment, state) || remapping.forcesTable(fragment.mapping()))
+            .filter(fragment -> isNew(fragment, state))
             .toList();
     for (MappedFragment fragment : fragments) {
       if (isNew(fragment, state)) {

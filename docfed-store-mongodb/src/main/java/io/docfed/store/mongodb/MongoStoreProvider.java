@@ -9,6 +9,7 @@ import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.bson.BsonDocument;
@@ -86,6 +87,14 @@ public final class MongoStoreProvider implements StoreProvider {
               () -> Optional.ofNullable(database.getCollection(name).find(Filters.eq(key)).first()))
           .map(record -> record.getBinary(SideCollections.VALUE).getData())
           .orElse(null);
+    }
+  }
+
+  @Override
+  public void resetSideState(Schema schema, Shard shard, Map<String, byte[]> journalRecords) {
+    List<MappedFragment> fragments = MappedFragment.readAll(schema, shard.source());
+    try (Database database = new Database(shard.source())) {
+      database.run(() -> SideCollectionReset.run(database, fragments, journalRecords));
     }
   }
 

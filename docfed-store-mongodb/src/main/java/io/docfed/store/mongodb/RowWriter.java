@@ -87,10 +87,7 @@ final class RowWriter {
     return (long) result.getInsertedCount() - result.getDeletedCount();
   }
 
-  /**
-   * Adds an update for each row that is stored, whatever its change expects, because a forced
-   * adoption replays changes over other rows. Returns the {@code _id} of each written document.
-   */
+  /** Adds an update for each stored row. Returns the {@code _id} of each written document. */
   private Set<BsonValue> addUpserts(
       DocumentId id, List<RowChange> upserts, List<WriteModel<BsonDocument>> models) {
     Predicate<String> refusesNull = path -> validator.get().refusesNull(path);

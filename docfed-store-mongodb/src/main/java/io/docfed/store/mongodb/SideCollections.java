@@ -81,6 +81,11 @@ record SideCollections(Source source) {
     return getStagedPrefix(importId) + fragment.index();
   }
 
+  /** Returns whether the collection belongs to a staged import of this source. */
+  boolean isStagedName(String name) {
+    return name.matches(Pattern.quote(getName("staged_")) + "[0-9a-f-]{36}_\\w+");
+  }
+
   /** Holds a fragment's staged rows while the owner's indexes are tried on them. */
   String getDryRunName(String importId) {
     return getStagedPrefix(importId) + "trial";

@@ -96,7 +96,7 @@ final class AdoptedRows {
       if (Files.exists(file) && !Files.readString(file).equals(checksum)) {
         throw Database.createUnreachable(
             settings,
-            "it has no side tables, and its rows differ from those that were adopted; restore it, or delete %s to compare them with the commit log instead"
+            "it has no side tables, and its rows differ from those that were adopted; restore it, delete %s to compare them with the commit log instead, or run `docfed source rebaseline`"
                 .formatted(file));
       }
       return checksum;

@@ -61,7 +61,9 @@ final class ChangeStatements {
           deletedRows.add(table.formatKey(change.id(), Objects.requireNonNull(row.before())));
         } else {
           long columnCount = table.countWrittenColumns(after, emptyFields);
-          writtenRowsByColumnCount.computeIfAbsent(columnCount, _ -> new ArrayList<>()).add(row);
+          if (!setsOnlyVersion(table, row)) {
+            writtenRowsByColumnCount.computeIfAbsent(columnCount, _ -> new ArrayList<>()).add(row);
+          }
           if (table.isHeader() && after.get(Schema.VERSION_FIELD) instanceof Long version) {
             upserts.add(setVersion(change.id(), version));
           }
@@ -97,6 +99,14 @@ final class ChangeStatements {
       upserts.add(deleteIdIfEmpty(change.id()));
     }
     return Stream.of(deletes, upserts, checks).flatMap(List::stream).toList();
+  }
+
+  /** A statement that changes no row would still fire the owner's statement triggers. */
+  private static boolean setsOnlyVersion(MappedTable table, RowChange row) {
+    return table.isHeader()
+        && row.before() != null
+        && table.getMapping().view().fields().stream()
+            .allMatch(field -> field.equals(Schema.VERSION_FIELD) || !row.setsField(field));
   }
 
   /**

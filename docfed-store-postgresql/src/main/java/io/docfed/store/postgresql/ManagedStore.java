@@ -11,7 +11,6 @@ import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
-import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.FindResult;
@@ -25,7 +24,6 @@ import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
-import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import io.docfed.store.postgresql.table.SqlField;
 import java.nio.file.Path;
@@ -666,19 +664,6 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   @Override
   public void setEmptyFields(Set<Field> fields) {
     emptyFields = fields;
-  }
-
-  @Override
-  public void checkForcedValues(Fragment fragment) {
-    writer.commit(
-        connection -> {
-          for (MappedTable table : tables.list()) {
-            if (table.getMapping().getFragment().equals(fragment)) {
-              table.checkValues(connection);
-            }
-          }
-          return true;
-        });
   }
 
   /** Uses the pool, because a lock timeout would end the writer's session. */

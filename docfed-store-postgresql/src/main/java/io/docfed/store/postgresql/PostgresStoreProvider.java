@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the stores of type {@code postgresql}. */
@@ -87,6 +88,11 @@ public final class PostgresStoreProvider implements StoreProvider {
                     ? query.queryRows(connection, row -> row.getBytes(1))
                     : List.of());
     return values.isEmpty() ? null : values.getFirst();
+  }
+
+  @Override
+  public void resetSideState(Schema schema, Shard shard, Map<String, byte[]> journalRecords) {
+    SideTableReset.run(PostgresSettings.read(schema, shard), journalRecords);
   }
 
   @Override

@@ -80,10 +80,7 @@ final class RowUpsert {
         ChangeStatements.matchKey(table));
   }
 
-  /**
-   * The values that are not set are compared with the old row {@code o}, not with the change, which
-   * a forced adoption replays over other rows.
-   */
+  /** The values that are not set must stay those of the old row {@code o}. */
   private Sql formatUpdate() {
     List<Sql> assignments =
         setColumns.stream()

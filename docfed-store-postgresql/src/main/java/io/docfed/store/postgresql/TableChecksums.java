@@ -278,7 +278,7 @@ final class TableChecksums {
           && !matchesFallback(connection, entry, readsEarlierColumns)) {
         throw Database.createUnreachable(
             settings,
-            "the rows of table %s differ from those that docfed has written, since a change of its partitions, columns, files or triggers; undo that, or restore the database%s"
+            "the rows of table %s differ from those that docfed has written, since a change of its partitions, columns, files or triggers; undo that, restore the database, or run `docfed source rebaseline`%s"
                 .formatted(
                     table.getSqlName(),
                     withdrawnNames.isEmpty()
@@ -295,8 +295,7 @@ final class TableChecksums {
       checksum = sumHashes(selectAllRows()).queryStrings(connection).getFirst();
     } else {
       // The mapping has gained a column or a table, or reads a column differently.
-      if ((entry != null && remapping.listForcedFields(table.getMapping()).isEmpty())
-          || remapping.forcesTable(table.getMapping())) {
+      if (entry != null) {
         table.checkValues(connection);
       }
       LOG.info("Computing the checksum of table {}", table.getSqlName());
@@ -420,15 +419,12 @@ final class TableChecksums {
         .getFirst();
   }
 
-  /** Returns null if the fragment has no sum yet, or that of a table that is replaced by force. */
+  /** Returns null if the fragment has no sum yet. */
   private @Nullable Entry readEntry(Connection connection) throws SQLException {
     return readEntry(connection, getFragmentIndex());
   }
 
   private @Nullable Entry readEntry(Connection connection, int index) throws SQLException {
-    if (remapping.forcesTable(table.getMapping())) {
-      return null;
-    }
     FragmentMapping earlierMapping = remapping.findEarlierMapping(table.getMapping());
     List<Entry> entries =
         Sql.of(

@@ -1,6 +1,5 @@
 package io.docfed.source.node.apply;
 
-import com.google.common.collect.Iterables;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -23,8 +22,8 @@ import io.docfed.source.node.baseline.AdoptionPoll;
 import io.docfed.source.node.baseline.EmptyFields;
 import io.docfed.source.node.baseline.PartitionValidator;
 import io.docfed.source.node.baseline.ReplicaComparison;
-import io.docfed.source.node.definition.DefinitionFile;
 import io.docfed.source.node.lifecycle.NodeState;
+import io.docfed.source.node.rebaseline.ReplacedRows;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.node.transfer.ReplicaCopier;
@@ -66,6 +65,7 @@ public final class LogFollower implements Runnable, AutoCloseable {
   private final EmptyFields emptyFields;
   private final AdoptionPoll adoptionPoll;
   private final AdoptedVersions adoptedVersions;
+  private final ReplacedRows replacedRows;
   private final ReplicaComparison replicaComparison;
   private final ReplicaCopier copier;
   private final RefusedCommits refusedCommits;
@@ -113,6 +113,7 @@ public final class LogFollower implements Runnable, AutoCloseable {
     adoption =
         new Adoption(
             shard, adoptionPoll.isOnlyReplica(), log, state, storage, adoptionCommits, lifetime);
+    replacedRows = new ReplacedRows(log, storage, adoptedVersions, lifetime);
     replicaComparison = new ReplicaComparison(shard, log, storage, adoptionPoll);
   }
 
@@ -203,7 +204,7 @@ public final class LogFollower implements Runnable, AutoCloseable {
       if (partial.number() != 0 && !log.containsPosition(partial, lifetime)) {
         throw new LogDivergedException(partial, head.position().number());
       }
-      if (!checkEmptyDatabase() || !checkAdoption(head.snapshot().getLastCommit(shard), false)) {
+      if (!checkBaseline(head.snapshot().getLastCommit(shard)) || !checkEmptyDatabase() || !checkAdoption(head.snapshot().getLastCommit(shard), false)) {
         return;
       }
       readySnapshot = head.snapshot();
@@ -230,9 +231,13 @@ public final class LogFollower implements Runnable, AutoCloseable {
       return;
     }
     if (!state.isReady()) {
-      emptyFields.scanLogOnce(page, adoption.getChangedSnapshot(), lifetime);
+      emptyFields.scanLogOnce(page, lifetime);
     }
     for (List<Commit> pending = page.commits(); !pending.isEmpty(); ) {
+      if (replacedRows.replacesRows(pending.getFirst())) {
+        enterRecovery("a baseline has replaced its rows");
+        return;
+      }
       String refusal = refusedCommits.findRefusal(pending.getFirst(), position, lifetime);
       if (refusal != null) {
         state.enter(State.RECOVERING, refusal);
@@ -277,7 +282,7 @@ public final class LogFollower implements Runnable, AutoCloseable {
     if (first.commits().isEmpty()
         || adoptionPoll.isOnlyReplica()
         || !shard.source().store().getProperties().hasExternalDatabase()
-        || adoption.isForceRequested()
+        
         || storage.call(
             data -> data.hasDocuments(lifetime) || data.versions.getPartialCommit() != 0)) {
       return 0;
@@ -286,8 +291,7 @@ public final class LogFollower implements Runnable, AutoCloseable {
         ;
         page = log.readCommits(shard.getName(), page.position(), lifetime)) {
       for (Commit commit : page.commits()) {
-        if (!adoption.precedesForcedAdoption(commit) && needsCopy(commit)) {
-          return commit.getNumber();
+        if ( needsCopy(commit)) { return commit.getNumber();
         }
       }
       if (page.position().number() >= page.headNumber()) {
@@ -314,9 +318,6 @@ public final class LogFollower implements Runnable, AutoCloseable {
   }
 
   private void handleMissingRows(Commit commit) throws IOException, InterruptedException {
-    if (tryForceAdoption()) {
-      return;
-    }
     replicaComparison.setMissingCommit(commit.getNumber());
     if (commit instanceof Commit.Baseline) {
       enterRecovery(adoption.describeMissingValues(commit.getNumber()));
@@ -333,12 +334,34 @@ public final class LogFollower implements Runnable, AutoCloseable {
         : adoptionCommits.mayHaveValues(adoptionId);
   }
 
+  /** Returns whether the store is past every baseline that has replaced the shard's rows. */
+  private boolean checkBaseline(long lastCommit) throws IOException, InterruptedException {
+    Commit.Baseline baseline = replacedRows.findLastBaseline(position, lastCommit);
+    if (replacedRows.isBaselineMissing(
+        baseline == null ? state.getAppliedCommit() : baseline.getNumber(), lastCommit)) {
+      enterRecovery(adoption.appendRemedy("its mapping or its rows were replaced, and it has no baseline since"));
+    } else if (baseline == null) {
+      return true;
+    } else if (replacedRows.tryAdvanceTo(baseline)) {
+      position = baseline.position();
+      state.setAppliedCommit(position.number());
+      return true;
+    } else if (state.getAppliedCommit() == 0 && !storage.call(data -> data.hasDocuments(lifetime))) {
+      copyReplica(baseline.getNumber(), "accepted by commit " + baseline.getNumber());
+      return false;
+    } else {
+      enterRecovery(adoption.describeMissingRows(baseline.getNumber()));
+    }
+    pause(RETRY_MILLIS);
+    return false;
+  }
+
   /** Returns false if the store is empty, and the shard may yet adopt another replica's rows. */
   private boolean checkEmptyDatabase() {
     if (adoptionPoll.isOnlyReplica()
         || !shard.source().store().getProperties().hasExternalDatabase()
         || state.getAppliedCommit() != 0
-        || adoption.isForceRequested()
+        
         || log.readMetadata(lifetime).containsKey(ViewRegistry.formatAdoptionKey(shard, 1))
         || storage.call(data -> data.hasDocuments(lifetime))) {
       return true;
@@ -346,9 +369,7 @@ public final class LogFollower implements Runnable, AutoCloseable {
     String refusal = adoptionPoll.findRefusal(AdoptionPoll.INITIAL_ADOPTION_ID);
     if (refusal != null) {
       enterRecovery(
-          "its database is empty, and it waits because %s. If no replica has rows that are needed, create the file %s"
-              .formatted(
-                  refusal, new DefinitionFile(storage.getDirectory()).getForceAdoptionFile()));
+          adoption.appendRemedy("its database is empty, and it waits because " + refusal));
       pause(RETRY_MILLIS);
     }
     return refusal == null;
@@ -378,23 +399,15 @@ public final class LogFollower implements Runnable, AutoCloseable {
   /** Returns whether the store passes the {@link ReplicaComparison}. */
   private boolean checkReplicas(Snapshot head) {
     // The checksum of a forced adoption includes the rows without a header.
-    if (adoption.getChangedSnapshot() >= 0) {
+    if (replacedRows.completeForcedAdoption()) {
       return true;
     }
     String refusal = replicaComparison.findRefusal(head, adoption.isUpgradePending(), lifetime);
-    if (refusal != null && !tryForceAdoption()) {
-      enterRecovery(adoption.appendForceInstructions(refusal));
+    if (refusal != null) {
+      enterRecovery(adoption.appendRemedy(refusal));
       pause(RETRY_MILLIS);
     }
     return refusal == null;
-  }
-
-  private boolean tryForceAdoption() {
-    boolean isForced = adoption.tryForce();
-    if (isForced) {
-      enterRecovery("it is adopting its database");
-    }
-    return isForced;
   }
 
   private void enterReadyIfCurrent() throws IOException, InterruptedException {
@@ -478,12 +491,6 @@ public final class LogFollower implements Runnable, AutoCloseable {
                   emptyFields.listFieldsAfter(commits.getFirst().getNumber())));
     }
     return switch (commits.getFirst()) {
-      case Commit.Transaction transaction when adoption.precedesForcedAdoption(transaction) -> {
-        storage.run(
-            data ->
-                adoption.replayAmendment(data, Iterables.getOnlyElement(transaction.amendments())));
-        yield 1;
-      }
       case Commit.DocumentChanges _ -> {
         ReplayBatch batch = ReplayBatch.collectPrefix(commits);
         storage.run(batch::applyTo);
@@ -504,29 +511,15 @@ public final class LogFollower implements Runnable, AutoCloseable {
         commit.getNumber(), List.of(), ShardData.advanceTo(commit.position(), List.of()));
   }
 
-  private boolean isReplaced(ShardData data, Commit commit) {
-    return adoption.precedesForcedAdoption(commit) && data.versions.getPartialCommit() == 0;
-  }
-
   private boolean tryApplyBaseline(ShardData data, Commit.Baseline baseline) {
-    if (AdoptionCommits.isAdoption(baseline) && !isReplaced(data, baseline)) {
-      adoption.rewriteRemappedFields(data);
-      if (!adoptionCommits.hasValues(data, baseline, lifetime)) {
-        return false;
-      }
-    }
-    if (adoptionCommits.isForcedAdoption(baseline, adoption.getChangedSnapshot())) {
-      adoptedVersions.raiseVersions(data, adoption.getChangedSnapshot(), lifetime);
+    if (AdoptionCommits.isAdoption(baseline) && !adoptionCommits.hasValues(data, baseline, lifetime)) {
+      return false;
     }
     advancePosition(data, baseline);
     return true;
   }
 
   private boolean tryApplyImport(ShardData data, Commit.Import committed) {
-    if (isReplaced(data, committed)) {
-      advancePosition(data, committed);
-      return true;
-    }
     byte[] manifest = committed.manifestsByShard().get(shard.getName());
     LoggedImport loggedImport = manifest == null ? null : LoggedImport.tryDecode(manifest);
     if (loggedImport != null) {

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives adopted headers the versions that their documents have. While a header's source is
  * read-only, the other fragments can be amended, and only the commit log knows the version. A
- * forced adoption may have changed any header, so it gives all of them a new version.
+ * rebaseline may have changed any header, so it gives all of them a new version.
  */
 public final class AdoptedVersions {
   private static final String JOURNAL_KEY = "adopted-versions";

@@ -2,32 +2,23 @@ package io.docfed.source.node.baseline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.primitives.Longs;
-import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.schema.Fragment;
-import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Selection;
-import io.docfed.source.client.VersionFloor;
 import io.docfed.source.client.ViewRegistry;
-import io.docfed.source.node.definition.DefinitionCheck;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.version.JournalUpdate;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,12 +33,6 @@ public final class Adoption {
 
   /** The journal's value after a copy, which continues from the recorded rows. */
   private static final String COPY_MARKER = "copy";
-
-  /** Precedes a shard's name in the key of the log's head at its last forced adoption. */
-  private static final String FORCED_PREFIX = "forced-adoption/";
-
-  /** Precedes a shard's name and the snapshot of a forced adoption that has raised the floor. */
-  private static final String FLOOR_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "raised-version-floor/";
 
   public enum Result {
     ACCEPTED,
@@ -65,20 +50,13 @@ public final class Adoption {
   private final NodeState state;
   private final ShardStorage storage;
   private final Deadline lifetime;
-  private final Path overrideFile;
+  
   private final AdoptionCommits commits;
 
   private int acceptedGeneration;
 
-  /** The log's head at the last forced adoption, or -1. */
-  private long forcedSnapshot = -1;
-
-  /** The log's head when force-adoption last replaced the rows or the mapping, or -1. */
-  private long changedSnapshot = -1;
-
-  private boolean isForcedAdoptionPending;
   private boolean isUpgradePending;
-  private @Nullable ForcedReplay forcedReplay;
+  
 
   public Adoption(
       Shard shard,
@@ -95,7 +73,7 @@ public final class Adoption {
     this.state = state;
     this.storage = storage;
     this.lifetime = lifetime;
-    overrideFile = storage.getDirectory().resolve("force-adoption");
+    
   }
 
   /**
@@ -103,11 +81,11 @@ public final class Adoption {
    *
    * @param recordsIfAbsent whether to record the store's checksum if the log has none
    */
-  public Result compareRows(long lastCommit, boolean recordsIfAbsent) throws IOException {
+  public Result compareRows(long lastCommit, boolean recordsIfAbsent) {
     if (!shard.source().store().getProperties().hasExternalDatabase()) {
       return Result.ACCEPTED;
     }
-    Entry entry = readLatestEntry();
+    Entry entry = readLatestEntry(shard, log, lifetime);
     storage.recordMapping(entry.metadata());
     // A source that was attached as read-only has a commit before its adoption.
     if (entry.checksum() == null
@@ -124,37 +102,13 @@ public final class Adoption {
         && !ownChecksum.equals(entry.checksum())
         && !matchesInEarlierViews(entry)) {
       if (entry.checksum() == null || mayReplaceEntry(lastCommit)) {
-        entry = replaceEntry(entry, ownChecksum);
+        entry = replaceEntry(shard, log, entry, ownChecksum, lifetime);
       }
       if (!ownChecksum.equals(entry.checksum())) {
         return classifyMismatch(ownChecksum, lastCommit);
       }
-    } else if (entry.checksum() != null
-        && Files.exists(overrideFile)
-        && storage.call(data -> hasNoCommit(data) && data.readJournalText(JOURNAL_KEY) == null)) {
-      // The replay may restore amendments that the released database had lost. A new generation
-      // rebuilds the materialized views.
-      String checksum = entry.checksum();
-      entry = appendEntry(entry, checksum);
-      if (!checksum.equals(entry.checksum())) {
-        return Result.DIFFERENT;
-      }
     }
     isUpgradePending = entry.checksum() != null && !commits.isUpgraded(entry.metadata());
-    forcedSnapshot = findForcedSnapshot(shard, entry.metadata());
-    // The store may have been reopened at an earlier position.
-    forcedReplay = null;
-    changedSnapshot =
-        Math.max(
-            forcedSnapshot, DefinitionCheck.findForcedSnapshot(shard.source(), entry.metadata()));
-    isForcedAdoptionPending =
-        changedSnapshot >= 0
-            && !commits.isForcedAdoptionRecorded(changedSnapshot, entry.metadata());
-    if (isForcedAdoptionPending
-        && changedSnapshot == forcedSnapshot
-        && ownChecksum.equals(COPY_MARKER)) {
-      return Result.DIFFERENT;
-    }
     if (entry.checksum() != null) {
       saveChecksum(entry.checksum());
     }
@@ -176,136 +130,66 @@ public final class Adoption {
                             views -> data.computeInitialChecksum(views).equals(entry.checksum())));
   }
 
-  private Entry replaceEntry(Entry entry, String checksum) {
-    if (entry.checksum() == null) {
-      commits.markUpgraded(lifetime);
-    } else if (Files.exists(overrideFile)) {
-      // The fence keeps the amendments that the earlier rows accepted from committing.
-      log.putMetadata(
-          FORCED_PREFIX + shard.getName(), Longs.toByteArray(log.commitFence(lifetime)), lifetime);
-    }
-    return appendEntry(entry, checksum);
-  }
-
   /** Returns the latest entry, which another replica may have written first. */
-  private Entry appendEntry(Entry entry, String checksum) {
-    log.putMetadata(createKey(entry.generation() + 1), checksum.getBytes(UTF_8), lifetime);
-    return readLatestEntry();
-  }
-
-  /** Returns the log's head when force-adoption last replaced the rows or the mapping, or -1. */
-  public long getChangedSnapshot() {
-    return changedSnapshot;
-  }
-
-  /** Returns the log's head at the shard's last forced adoption, or -1. */
-  public static long findForcedSnapshot(Shard shard, Map<String, byte[]> metadata) {
-    byte[] snapshot = metadata.get(FORCED_PREFIX + shard.getName());
-    return snapshot == null ? -1 : Longs.fromByteArray(snapshot);
-  }
-
-  public boolean precedesForcedAdoption(Commit commit) {
-    return commit.getNumber() <= forcedSnapshot;
-  }
-
-  /** Applies an amendment that {@link #precedesForcedAdoption}. */
-  public void replayAmendment(ShardData data, Commit.Amendment amendment) {
-    if (forcedReplay == null) {
-      forcedReplay = new ForcedReplay(storage, log, forcedSnapshot, lifetime);
+  private static Entry replaceEntry(
+      Shard shard, CommitLog log, Entry entry, String checksum, Deadline deadline) {
+    if (entry.checksum() == null) {
+      AdoptionCommits.markUpgraded(shard, log, deadline);
     }
-    forcedReplay.applyAmendment(data, amendment);
+    log.putMetadata(
+        ViewRegistry.formatAdoptionKey(shard, entry.generation() + 1),
+        checksum.getBytes(UTF_8),
+        deadline);
+    return readLatestEntry(shard, log, deadline);
   }
 
-  /** Writes the applied amendments to the columns and tables that a forced mapping has named. */
-  public void rewriteRemappedFields(ShardData data) {
-    if (changedSnapshot < 0) {
-      return;
+  /** Records the rows of a new store as the initial ones of a shard that has no commit. */
+  public static void replaceInitialRows(ShardStorage storage, CommitLog log, Deadline deadline) {
+    Shard shard = storage.getShard();
+    String checksum =
+        storage.call(
+            data ->
+                data.hasDocuments(deadline)
+                    ? data.computeInitialChecksum(shard.source().views())
+                    : EMPTY_CHECKSUM);
+    Entry entry = readLatestEntry(shard, log, deadline);
+    while (!checksum.equals(entry.checksum())) {
+      entry = replaceEntry(shard, log, entry, checksum, deadline);
     }
-    RemappedFields fields = new RemappedFields(data, shard.source(), lifetime);
-    if (!fields.isEmpty()) {
-      new ForcedReplay(storage, log, data.versions.getPosition(), lifetime)
-          .rewriteFields(data, fields);
-      fields.checkValues();
-      fields.markWritten();
-    }
-  }
-
-  public boolean isForceRequested() {
-    return shard.source().store().getProperties().hasExternalDatabase()
-        && Files.exists(overrideFile);
-  }
-
-  /** Adopts a store that lacks the rows of a commit, if the operator has asked for that. */
-  public boolean tryForce() {
-    if (!isForceRequested()) {
-      return false;
-    }
-    // The rows with which the store began are no longer known, and equal no other store's.
-    String checksum = "forced-" + UUID.randomUUID();
-    var _ = replaceEntry(readLatestEntry(), checksum);
-    saveChecksum(checksum);
-    return true;
   }
 
   /**
    * Ends the adoption of a store that has applied every commit. Returns false if it must first
    * apply another, or wait until the node has read its views.
    */
-  public boolean tryComplete(long lastCommit) throws IOException {
-    storage.run(this::rewriteRemappedFields);
+  public boolean tryComplete(long lastCommit) {
+    if (!isUpgradePending) {
+      return true;
+    }
     // A commit would make the rows of an unattached shard visible.
-    if (isForcedAdoptionPending && !state.hidesRows(lastCommit)) {
-      if (state.showsRows(lastCommit)) {
-        commits.recordForcedAdoption(changedSnapshot, lifetime);
-      }
-      return false;
+    if (state.hidesRows(lastCommit)) {
+      AdoptionCommits.markUpgraded(shard, log, lifetime);
+    } else if (state.showsRows(lastCommit)) {
+      commits.recordUpgrade(acceptedGeneration > 1, lifetime);
     }
-    if (isUpgradePending) {
-      if (changedSnapshot >= 0 || state.hidesRows(lastCommit)) {
-        commits.markUpgraded(lifetime);
-      } else if (state.showsRows(lastCommit)) {
-        commits.recordUpgrade(acceptedGeneration > 1, lifetime);
-      }
-      return false;
-    }
-    storage.run(
-        data -> {
-          // No before-images lead back to the rows that the earlier snapshots had.
-          if (data.versions.getOldestSnapshot() < changedSnapshot) {
-            data.versions.applyWithoutCommit(List.of(), changedSnapshot);
-          }
-        });
-    if (changedSnapshot >= 0 && !isForcedAdoptionPending) {
-      raiseVersionFloorOnce();
-    }
-    Files.deleteIfExists(overrideFile);
-    return true;
-  }
-
-  /** A source that stores versions raises those instead, in {@link AdoptedVersions}. */
-  private void raiseVersionFloorOnce() {
-    String key = FLOOR_PREFIX + shard.getName() + "/" + changedSnapshot;
-    if (shard.source().readOnly()
-        || shard.source().views().stream()
-            .anyMatch(view -> view.fields().contains(Schema.VERSION_FIELD))) {
-      return;
-    }
-    if (!log.readMetadata(lifetime).containsKey(key)) {
-      VersionFloor.raise(log, lifetime);
-      log.putMetadata(key, new byte[1], lifetime);
-    }
-    state.setMinSnapshot(VersionFloor.findNext(log.readMetadata(lifetime), changedSnapshot));
+    return false;
   }
 
   public String describeMissingValues(long commitNumber) {
-    return appendForceInstructions(
+    return appendRemedy(
         "its database lacks the values that shard %s adopted at commit %d; restore a later dump or backup"
             .formatted(shard, commitNumber));
   }
 
-  public String appendForceInstructions(String refusal) {
-    return "%s. To adopt this database instead, stop the mediators and the shard's nodes, and create the file %s"
-        .formatted(refusal, overrideFile);
+  public String describeMissingRows(long commitNumber) {
+    return appendRemedy(
+        "its database lacks the rows that shard %s accepted at commit %d; restore a later dump or backup, or give it an empty database and directory to copy a replica"
+            .formatted(shard, commitNumber));
+  }
+
+  public String appendRemedy(String refusal) {
+    return "%s. To accept this database as it stands, run `docfed source rebaseline %s`"
+        .formatted(refusal, shard.source());
   }
 
   public boolean isUpgradePending() {
@@ -316,11 +200,11 @@ public final class Adoption {
   public boolean isSuperseded() {
     return shard.source().store().getProperties().hasExternalDatabase()
         && !isOnlyReplica
-        && readLatestEntry().generation() != acceptedGeneration;
+        && readLatestEntry(shard, log, lifetime).generation() != acceptedGeneration;
   }
 
   public String describeDifference() {
-    return appendForceInstructions(
+    return appendRemedy(
         "its database did not begin with the rows that shard %s adopted; stop the node, empty its directory, and give it a copy of the adopted database or an empty one"
             .formatted(shard));
   }
@@ -346,9 +230,14 @@ public final class Adoption {
     return new JournalUpdate(puts, update.deletes());
   }
 
+  /** Like {@link #addCopyMarker}, for a store that has matched the checksum of all its rows. */
+  public static JournalUpdate addBaselineMarker(JournalUpdate update) {
+    return addCopyMarker(update, Long.MAX_VALUE);
+  }
+
   /** No query has seen the rows of an unattached shard, so its only replica may change them. */
   private boolean mayReplaceEntry(long lastCommit) {
-    return Files.exists(overrideFile) || (isOnlyReplica && state.hidesRows(lastCommit));
+    return isOnlyReplica && state.hidesRows(lastCommit);
   }
 
   private Result classifyMismatch(String ownChecksum, long lastCommit) {
@@ -407,18 +296,14 @@ public final class Adoption {
         });
   }
 
-  private Entry readLatestEntry() {
-    Map<String, byte[]> metadata = log.readMetadata(lifetime);
+  /** Each generation is write-once, so the log decides between concurrent replicas. */
+  private static Entry readLatestEntry(Shard shard, CommitLog log, Deadline deadline) {
+    Map<String, byte[]> metadata = log.readMetadata(deadline);
     int generation = 0;
-    while (metadata.containsKey(createKey(generation + 1))) {
+    while (metadata.containsKey(ViewRegistry.formatAdoptionKey(shard, generation + 1))) {
       generation++;
     }
-    byte[] checksum = metadata.get(createKey(generation));
+    byte[] checksum = metadata.get(ViewRegistry.formatAdoptionKey(shard, generation));
     return new Entry(generation, checksum == null ? null : new String(checksum, UTF_8), metadata);
-  }
-
-  /** Each generation is write-once, so the log decides between concurrent replicas. */
-  private String createKey(int generation) {
-    return ViewRegistry.formatAdoptionKey(shard, generation);
   }
 }

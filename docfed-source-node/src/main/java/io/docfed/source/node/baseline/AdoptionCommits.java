@@ -39,14 +39,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records the existing values that an external shard adopts after its first rows: those of an
- * appended field or collection, those of the rows that a wider selection adds, and all after a
- * forced adoption. The log holds only their checksum, in an import that stages nothing, and a store
+ * appended field or collection, and those of the rows that a wider selection adds. The log holds only their checksum, in a baseline, and a store
  * passes that commit only if it has them. Thread-safe.
  */
 public final class AdoptionCommits {
   private static final Logger LOG = LoggerFactory.getLogger(AdoptionCommits.class);
   private static final String IMPORT_ID_PREFIX = "adopt-";
-  private static final String FORCED_PREFIX = "forced-";
+  
   private static final String UPGRADE_NAME = "upgrade";
 
   /** Precedes the name of a shard that has no unrecorded values from an earlier release. */
@@ -222,29 +221,11 @@ public final class AdoptionCommits {
         .toList();
   }
 
-  boolean isForcedAdoptionRecorded(long forcedSnapshot, Map<String, byte[]> metadata) {
-    return isRecorded(shard, FORCED_PREFIX + forcedSnapshot, metadata);
-  }
-
-  public boolean isForcedAdoption(Commit.Baseline commit, long forcedSnapshot) {
-    return commit.baselineId().equals(formatImportId(shard, FORCED_PREFIX + forcedSnapshot));
-  }
-
-  /** Records all values. The store must have applied every commit, and accept no further change. */
-  void recordForcedAdoption(long forcedSnapshot, Deadline deadline) {
-    commitChecksum(
-        FORCED_PREFIX + forcedSnapshot,
-        listFields(shard.source().views()),
-        SourceViews.of(shard.source()),
-        null,
-        deadline);
-  }
-
   boolean isUpgraded(Map<String, byte[]> metadata) {
     return metadata.containsKey(UPGRADED_PREFIX + shard.getName());
   }
 
-  void markUpgraded(Deadline deadline) {
+  static void markUpgraded(Shard shard, CommitLog log, Deadline deadline) {
     log.putMetadata(UPGRADED_PREFIX + shard.getName(), new byte[1], deadline);
   }
 
@@ -284,7 +265,7 @@ public final class AdoptionCommits {
             e.getMessage());
       }
     }
-    markUpgraded(deadline);
+    markUpgraded(shard, log, deadline);
   }
 
   /**
@@ -382,7 +363,7 @@ public final class AdoptionCommits {
   List<Field> listEmptyFields(Commit.Baseline commit, Deadline deadline) {
     ByteReader manifest = new ByteReader(commit.manifest());
     int fieldCount = manifest.readVarInt();
-    List<Field> fields = readFields(manifest, fieldCount);
+    List<Field> fields = readFields(shard.source(), manifest, fieldCount);
     long checksum = manifest.readSignedVarLong();
     if (manifest.getRemaining() > 0) {
       var _ = manifest.readByteArray();
@@ -397,13 +378,13 @@ public final class AdoptionCommits {
   }
 
   /** Omits the fields that the source's views lack. */
-  private List<Field> readFields(ByteReader manifest, int fieldCount) {
+  public static List<Field> readFields(Source source, ByteReader manifest, int fieldCount) {
     List<Field> fields = new ArrayList<>();
     for (int i = 0; i < fieldCount; i++) {
       int fragmentIndex = manifest.readVarInt();
       int fieldIndex = manifest.readVarInt();
-      listFields(shard.source().views()).stream()
-          .filter(field -> field.fragmentIndex() == fragmentIndex && field.index() == fieldIndex)
+      listFields(source.views()).stream()
+ .filter(field -> field.fragmentIndex() == fragmentIndex && field.index() == fieldIndex)
           .forEach(fields::add);
     }
     return fields;
@@ -413,7 +394,7 @@ public final class AdoptionCommits {
   public boolean hasValues(ShardData data, Commit.Baseline commit, Deadline deadline) {
     ByteReader manifest = new ByteReader(commit.manifest());
     int fieldCount = manifest.readVarInt();
-    List<Field> fields = readFields(manifest, fieldCount);
+    List<Field> fields = readFields(shard.source(), manifest, fieldCount);
     long checksum = manifest.readSignedVarLong();
     // An edit can be withdrawn until every shard has recorded it.
     if (fields.size() < fieldCount) {

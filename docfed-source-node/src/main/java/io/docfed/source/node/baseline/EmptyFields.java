@@ -36,32 +36,28 @@ public final class EmptyFields {
     fieldsByCommit.clear();
   }
 
-  /**
-   * Reads the log from the page to its head, if the source has an appended field.
-   *
-   * @param forcedSnapshot the log's head at the last forced adoption or mapping, or -1
-   */
-  public void scanLogOnce(CommitPage first, long forcedSnapshot, Deadline deadline) {
+  /** Reads the log from the page to its head, if the source has an appended field. */
+  public void scanLogOnce(CommitPage first,  Deadline deadline) {
     if (isScanned || first.commits().isEmpty()) {
       return;
     }
     if (shard.source().store().getProperties().hasExternalDatabase()
         && !adoptionCommits.listEarlierViews(log.readMetadata(deadline)).isEmpty()) {
       CommitPage page = first;
-      addCommits(page, forcedSnapshot, deadline);
+      addCommits(page,  deadline);
       while (page.position().number() < first.headNumber()) {
         page = log.readCommits(shard.getName(), page.position(), deadline);
-        addCommits(page, forcedSnapshot, deadline);
+        addCommits(page,  deadline);
       }
     }
     isScanned = true;
   }
 
-  private void addCommits(CommitPage page, long forcedSnapshot, Deadline deadline) {
+  private void addCommits(CommitPage page,  Deadline deadline) {
     for (Commit commit : page.commits()) {
       if (commit instanceof Commit.Baseline imported
           && AdoptionCommits.isAdoption(imported)
-          && imported.getNumber() > forcedSnapshot) {
+          ) {
         fieldsByCommit.put(
             imported.getNumber(), adoptionCommits.listEmptyFields(imported, deadline));
       }

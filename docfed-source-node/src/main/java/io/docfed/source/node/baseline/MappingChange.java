@@ -16,7 +16,6 @@ import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.wire.SourceDefinition;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,21 +52,19 @@ public final class MappingChange {
   /**
    * Throws a ConfigException if the edit changes values, and SOURCE_UNREACHABLE if the database
    * cannot tell.
-   *
-   * @param overrideFile the {@code force-adoption} file that the error names
    */
-  public void checkKeepsValues(Path overrideFile) {
-    checkConversions(overrideFile);
-    checkKeepsValues(StoredMapping.read(schema, shard), overrideFile);
+  public void checkKeepsValues() {
+    checkConversions();
+    checkKeepsValues(StoredMapping.read(schema, shard));
   }
 
   /**
    * The database was written with the mapping of stored, or with the recorded one if it is null.
    */
-  public void checkKeepsValues(@Nullable StoredMapping stored, Path overrideFile) {
-    checkConversions(overrideFile);
+  public void checkKeepsValues(@Nullable StoredMapping stored) {
+    checkConversions();
     if (stored == null) {
-      throwIfDifferent(findDifference(), "", overrideFile);
+      throwIfDifferent(findDifference(), "");
       return;
     }
     MappingChange change = new MappingChange(stored.restrictTo(recorded), schema, shard, deadline);
@@ -77,20 +74,19 @@ public final class MappingChange {
           change.compareDatabases(),
           !exists(recorded, stored.definition())
               ? ""
-              : " Its database lacks the values of this mapping, because it was written with another one. If that is the mapping of an unfinished edit, keep it for the existing fields, unless another node refuses it. If the database is from an earlier dump, restore a later one.",
-          overrideFile);
+              : " Its database lacks the values of this mapping, because it was written with another one. If that is the mapping of an unfinished edit, keep it for the existing fields, unless another node refuses it. If the database is from an earlier dump, restore a later one.");
     }
   }
 
-  private void checkConversions(Path overrideFile) {
-    throwIfDifferent(compareEntries().difference(), "", overrideFile);
+  private void checkConversions() {
+    throwIfDifferent(compareEntries().difference(), "");
   }
 
-  private void throwIfDifferent(@Nullable String difference, String advice, Path overrideFile) {
+  private void throwIfDifferent(@Nullable String difference, String advice) {
     if (difference != null) {
       throw FederationChange.createError(
-          "the mapping of the managed source %s changes %s in shard %s.%s To adopt the database with this mapping, which writes earlier amendments but no imports to newly mapped columns, stop the mediators and the source's nodes, and create the file %s"
-              .formatted(shard.source(), difference, shard, advice, overrideFile));
+          "the mapping of the managed source %s changes %s in shard %s.%s To accept the database's values under this mapping, put it into the cluster's federation file, and run `docfed source rebaseline %s`"
+              .formatted(shard.source(), difference, shard, advice, shard.source()));
     }
   }
 

@@ -10,8 +10,8 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
-import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.RowProjection;
@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Sums the hashes of a store's non-NULL values in some fields, whatever the store's type and
  * mapping. No write may insert or delete their rows, or change them, meanwhile.
  */
-final class ValueChecksum {
+public final class ValueChecksum {
   private static final int PAGE_SIZE = 2048;
-  private static final int FETCH_BYTES = 1 << 20;
+  
 
   /**
    * Restricts a checksum to some of the store's rows.
@@ -39,7 +39,7 @@ final class ValueChecksum {
    * @param narrowerViews those whose selection excludes rows that the store's views select
    * @param requiresHeader whether to skip the ids without a selected header, if the source has one
    */
-  record Scope(List<FragmentView> narrowerViews, boolean requiresHeader) {
+  public record Scope(List<FragmentView> narrowerViews, boolean requiresHeader) {
     static final Scope ALL = new Scope(List.of(), false);
 
     List<FieldFilter> listFilters(Fragment fragment) {
@@ -56,6 +56,9 @@ final class ValueChecksum {
   private final RowProjection projection;
   private final BiPredicate<Fragment, Row> isIncluded;
   private long sum;
+
+  /** Whether a row counts even if all its fields are NULL. */
+  private boolean hashesRows;
 
   private ValueChecksum(
       Store store,
@@ -81,7 +84,7 @@ final class ValueChecksum {
   }
 
   /** isIncluded receives each row with the values of the fields and its key. */
-  static long compute(
+  public static long compute(
       Store store,
       Source source,
       List<Field> fields,
@@ -107,6 +110,21 @@ final class ValueChecksum {
     return sum;
   }
 
+  /** Sums every row and value that the views select. They may be earlier ones than the store's. */
+  public static long computeForRows(Store store, List<FragmentView> views, Deadline deadline) {
+    long sum = 0;
+    for (FragmentView view : views) {
+      List<Field> fields =
+          view.fields().stream().filter(field -> !field.equals(Schema.VERSION_FIELD)).toList();
+      ValueChecksum checksum =
+          new ValueChecksum(
+              store, view.fragment(), fields, view.selection(), (_, _) -> true, deadline);
+      checksum.hashesRows = true;
+      sum += checksum.sumDocuments(null);
+    }
+    return sum;
+  }
+
   private long sumDocuments(@Nullable Atom header) {
     Selection selection = Selection.of(Atom.of(projection.getFragment()));
     while (true) {
@@ -114,18 +132,10 @@ final class ValueChecksum {
       if (ids.isEmpty()) {
         return sum;
       }
-      IdList remaining =
-          header == null ? ids : findIds(new Selection(IdRange.ALL, ids, List.of(header)));
-      while (!remaining.isEmpty()) {
-        FetchResult result = fetch(remaining, null);
-        for (int i = 0; i < result.getIds().size(); i++) {
-          addDocument(result, i);
-        }
-        remaining =
-            result.getIds().isEmpty()
-                ? IdList.EMPTY
-                : remaining.within(IdRange.above(result.getIds().getLast()));
-      }
+      new StoredRows(store, projection, options.deadline())
+          .forEachRow(
+              header == null ? ids : findIds(new Selection(IdRange.ALL, ids, List.of(header))),
+              this::addRow);
       selection = selection.withRange(IdRange.above(ids.getLast()));
     }
   }
@@ -136,40 +146,28 @@ final class ValueChecksum {
         .ids();
   }
 
-  private void addDocument(FetchResult first, int documentIndex) {
-    DocumentId id = first.getIds().get(documentIndex);
-    List<Row> rows = first.readRows(documentIndex, 0, projection);
-    int totalCount = first.getTotalCount(documentIndex, 0);
-    while (true) {
-      rows.stream()
-          .filter(row -> isIncluded.test(projection.getFragment(), row))
-          .forEach(row -> addRow(id, row));
-      if (rows.size() >= totalCount) {
-        return;
-      }
-      FetchResult next = fetch(IdList.of(id), rows.isEmpty() ? null : rows.getLast().getKey());
-      rows = next.readRows(0, 0, projection);
-      totalCount = next.getTotalCount(0, 0);
-    }
-  }
-
-  private FetchResult fetch(IdList ids, @Nullable Object afterKey) {
-    return store.fetch(
-        new Subquery.Fetch(ids, List.of(projection), afterKey, FETCH_BYTES), options);
-  }
-
   private void addRow(DocumentId id, Row row) {
+    Fragment fragment = projection.getFragment();
+    if (!isIncluded.test(fragment, row)) {
+      return;
+    }
+    if (hashesRows) {
+      addValue(id, row, fragment.getKeyField(), null);
+    }
     for (Field field : fields) {
-      Object value = row.get(field);
-      if (value != null) {
-        ByteWriter output = new ByteWriter(64);
-        id.write(output);
-        output.writeVarLong(field.fragmentIndex());
-        output.writeVarLong(field.index());
-        Values.write(output, projection.getFragment().isHeader() ? null : row.getKey());
-        Values.write(output, value);
-        sum += Hashing.farmHashFingerprint64().hashBytes(output.toByteArray()).asLong();
+      if (row.get(field) != null) {
+        addValue(id, row, field, row.get(field));
       }
     }
+  }
+
+  private void addValue(DocumentId id, Row row, Field field, @Nullable Object value) {
+    ByteWriter output = new ByteWriter(64);
+    id.write(output);
+    output.writeVarLong(field.fragmentIndex());
+    output.writeVarLong(field.index());
+    Values.write(output, projection.getFragment().isHeader() ? null : row.getKey());
+    Values.write(output, value);
+    sum += Hashing.farmHashFingerprint64().hashBytes(output.toByteArray()).asLong();
   }
 }

@@ -1,7 +1,6 @@
 package io.docfed.source.node.definition;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -20,9 +19,7 @@ import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +38,7 @@ public final class DefinitionCheck {
   private final Shard shard;
   private final CommitLog log;
   private final DefinitionFile file;
-  private final ViewPoll.Client polls;
+  
   private final SourceDefinition own;
 
   /** The recorded mapping that was last compared, which may have taken a scan, and the result. */
@@ -51,9 +48,6 @@ public final class DefinitionCheck {
 
   /** When mappingError expires, because the owner may have restored or corrected the database. */
   private Deadline mappingErrorExpiry = Deadline.createUnlimited();
-
-  /** A forced return to the recorded mapping changes only this, and outdates the result too. */
-  private long comparedForcedSnapshot;
 
   /** Whether the first opening of the store waits for the comparison of {@link #tryVerify}. */
   private volatile boolean isOpenPending;
@@ -66,7 +60,7 @@ public final class DefinitionCheck {
       CommitLog log,
       DefinitionFile file,
       ViewPoll.Client polls) {
-    this.polls = polls;
+    
     this.federation = federation;
     this.shard = shard;
     this.log = log;
@@ -102,12 +96,6 @@ public final class DefinitionCheck {
       SourceDefinition recorded = entry.definition();
       recorded.checkFits(federation);
       if (tryRecordInitialMapping(recorded, metadata, deadline)) {
-        return false;
-      }
-      boolean isEdited = MappingChange.exists(recorded, own);
-      if (Files.exists(file.getForceAdoptionFile())
-          && (isEdited || isOtherMapping(readStoredMapping(metadata)))) {
-        forceMapping(entry, metadata, deadline);
         return false;
       }
       checkMapping(recorded, metadata, deadline);
@@ -155,7 +143,7 @@ public final class DefinitionCheck {
     } catch (ConfigException e) {
       throw new DocfedException(ErrorCode.SOURCE_ERROR, String.valueOf(e.getMessage()));
     }
-    return stored.toRemapping(findForcedSnapshot(shard.source(), metadata));
+    return stored.toRemapping();
   }
 
   /**
@@ -184,18 +172,10 @@ public final class DefinitionCheck {
     return stored != null && MappingChange.exists(stored.definition(), own);
   }
 
-  /** Returns null if the database has no record, or the operator has forced a mapping since. */
-  private @Nullable StoredMapping readStoredMapping(Map<String, byte[]> metadata) {
-    StoredMapping stored = StoredMapping.readOrInitial(federation.getSchema(), shard, metadata);
-    return stored == null || stored.snapshot() < findForcedSnapshot(shard.source(), metadata)
-        ? null
-        : stored;
-  }
-
   private void compareMappings(
       SourceDefinition recorded, Map<String, byte[]> metadata, Deadline deadline) {
     new MappingChange(recorded, federation.getSchema(), shard, deadline)
-        .checkKeepsValues(readStoredMapping(metadata), file.getForceAdoptionFile());
+        .checkKeepsValues(StoredMapping.readOrInitial(federation.getSchema(), shard, metadata));
   }
 
   /**
@@ -234,7 +214,7 @@ public final class DefinitionCheck {
         Objects.requireNonNull(ViewRegistry.findViews(own.schema(), shard.source(), metadata));
     SourceDefinition inEffect = own.withViews(registered.views(), false);
     Map<String, Object> options =
-        new StoredMapping(earlier, -1).restrictTo(inEffect).getMappingOptions();
+        new StoredMapping(earlier).restrictTo(inEffect).getMappingOptions();
     DefinitionRegistry.replaceEntry(
         log,
         metadata,
@@ -259,7 +239,7 @@ public final class DefinitionCheck {
     // A node with an empty directory may have recorded the edit as the source's first entry.
     SourceDefinition earlier = readEarlierManagedDefinition();
     SourceDefinition initial =
-        earlier == null ? recorded : new StoredMapping(earlier, -1).restrictTo(recorded);
+        earlier == null ? recorded : new StoredMapping(earlier).restrictTo(recorded);
     if (!MappingChange.exists(initial, own)) {
       return false;
     }
@@ -272,9 +252,8 @@ public final class DefinitionCheck {
     if (recorded.source().readOnly() || !(isOpenPending || MappingChange.exists(recorded, own))) {
       return;
     }
-    long forcedSnapshot = findForcedSnapshot(shard.source(), metadata);
     if (!recorded.getMappingOptions().equals(comparedMapping)
-        || forcedSnapshot != comparedForcedSnapshot
+        
         || (mappingError != null && mappingErrorExpiry.isExpired())) {
       Stopwatch stopwatch = Stopwatch.createStarted();
       try {
@@ -287,42 +266,10 @@ public final class DefinitionCheck {
                 MIN_RETRY_INTERVAL.plus(stopwatch.elapsed().multipliedBy(RETRY_INTERVAL_FACTOR)));
       }
       comparedMapping = recorded.getMappingOptions();
-      comparedForcedSnapshot = forcedSnapshot;
+      
     }
     if (mappingError != null) {
       throw mappingError;
     }
-  }
-
-  /** The adoption deletes the operator's file, so the entry is replaced before the node starts. */
-  private void forceMapping(
-      DefinitionRegistry.Entry entry, Map<String, byte[]> metadata, Deadline deadline) {
-    List<String> outdatedNames = polls.pollSourceNodes().outdatedNames();
-    if (!outdatedNames.isEmpty()) {
-      throw new DocfedException(
-          ErrorCode.SOURCE_UNREACHABLE,
-          "it adopts its new mapping after the stop of " + String.join(", ", outdatedNames));
-    }
-    log.putMetadata(
-        formatForcedKey(shard.source(), entry.generation() + 1),
-        Longs.toByteArray(log.commitFence(deadline)),
-        deadline);
-    DefinitionRegistry.replaceEntry(
-        log,
-        metadata,
-        entry.createSuccessor(entry.definition().withOptions(own.getMappingOptions()), true, true),
-        deadline);
-  }
-
-  /** Returns the log's head when the source's mapping was last forced, or -1. */
-  public static long findForcedSnapshot(Source source, Map<String, byte[]> metadata) {
-    DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(source, metadata);
-    byte[] snapshot =
-        entry == null ? null : metadata.get(formatForcedKey(source, entry.generation()));
-    return snapshot == null ? -1 : Longs.fromByteArray(snapshot);
-  }
-
-  private static String formatForcedKey(Source source, int generation) {
-    return CommitLog.WRITE_ONCE_PREFIX + "forced-mapping/" + source.name() + "/" + generation;
   }
 }

@@ -88,15 +88,10 @@ public record DefinitionFile(Path directory) {
     }
   }
 
-  /** Returns the file with which an operator lets the node adopt rows that have changed. */
-  public Path getForceAdoptionFile() {
-    return directory.resolve("force-adoption");
-  }
-
   /** Returns whether the directory has any entry that a node or a restore has written. */
   public boolean isDirectoryUsed() throws IOException {
     return Files.exists(directory)
-        && !MoreFiles.listFiles(directory).stream().allMatch(getForceAdoptionFile()::equals);
+        && !MoreFiles.listFiles(directory).isEmpty();
   }
 
   private static byte[] appendChecksum(byte[] encoded) {

@@ -6,13 +6,11 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.io.ByteReader;
-import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.Remapping;
 import io.docfed.source.node.baseline.Adoption;
 import io.docfed.source.node.baseline.MappingChange;
-import io.docfed.source.node.baseline.RemappedFields;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
@@ -27,11 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The definition with which a managed database is written. Only the columns of its mapping have
  * every commit up to the database's position. It is in the store's journal, so that it stays with
  * the rows in every dump. Its encoding is a stored format.
- *
- * @param snapshot no mapping was forced between this log position, or -1, and the writing of the
- *     record
  */
-public record StoredMapping(SourceDefinition definition, long snapshot) {
+public record StoredMapping(SourceDefinition definition) {
   private static final String JOURNAL_KEY = "mapping";
 
   /** Reads the record without opening the store. Returns null if there is none. */
@@ -66,7 +61,7 @@ public record StoredMapping(SourceDefinition definition, long snapshot) {
    */
   public static @Nullable StoredMapping findInitial(Shard shard, Map<String, byte[]> metadata) {
     byte[] encoded = metadata.get(formatInitialKey(shard));
-    return encoded == null ? null : new StoredMapping(SourceDefinition.decode(encoded), -1);
+    return encoded == null ? null : new StoredMapping(SourceDefinition.decode(encoded));
   }
 
   /** Returns the key, in the log's metadata, of the definition for {@link #findInitial}. */
@@ -74,48 +69,30 @@ public record StoredMapping(SourceDefinition definition, long snapshot) {
     return CommitLog.WRITE_ONCE_PREFIX + "initial-mapping/" + shard.getName();
   }
 
+  /** Ignores the log position that follows the definition in format 2. */
   private static StoredMapping decode(byte[] encoded) {
-    ByteReader input = new ByteReader(encoded);
-    return new StoredMapping(SourceDefinition.read(input), input.readVarLong() - 1);
+    return new StoredMapping(SourceDefinition.read(new ByteReader(encoded)));
   }
 
   /**
-   * Must precede the first write of rows to the opened store. If a mapping was forced since the
-   * previous record, it also lists the {@link RemappedFields}.
-   *
-   * @param initial the result of {@link #findInitial}
-   */
-  public static void write(
-      ShardData data, Schema schema, Shard shard, long snapshot, @Nullable StoredMapping initial) {
+   * Must precede the first write of rows to the opened store. */
+  public static void write(ShardData data, Schema schema, Shard shard) {
     if (!hasManagedDatabase(shard)) {
       return;
     }
-    ByteWriter output = new ByteWriter();
-    SourceDefinition definition = SourceDefinition.of(schema, shard.source());
-    definition.write(output);
-    output.writeVarLong(snapshot + 1);
-    byte[] encoded = output.toByteArray();
+    byte[] encoded = SourceDefinition.of(schema, shard.source()).encode();
     Map<String, byte[]> records = new HashMap<>();
     data.store.scanJournal(JOURNAL_KEY, records::put);
-    byte[] previous = records.put(JOURNAL_KEY, encoded);
-    if (Arrays.equals(previous, encoded)) {
-      return;
+    if (!Arrays.equals(records.put(JOURNAL_KEY, encoded), encoded)) {
+      data.versions.writeJournal(new JournalUpdate(records, List.of()));
     }
-    StoredMapping earlier = previous == null ? initial : decode(previous);
-    if (earlier != null
-        && (previous != null || data.readJournalText(Adoption.JOURNAL_KEY) != null)) {
-      RemappedFields.listJournalKeys(earlier.toRemapping(snapshot), definition)
-          .forEach(key -> records.put(key, new byte[1]));
-    }
-    data.versions.writeJournal(new JournalUpdate(records, List.of()));
   }
 
-  /** The forcedSnapshot is that of {@link DefinitionCheck#findForcedSnapshot}. */
-  Remapping toRemapping(long forcedSnapshot) {
-    return new Remapping(MappingChange.readFragments(definition), snapshot < forcedSnapshot);
+  Remapping toRemapping() {
+    return new Remapping(MappingChange.readFragments(definition));
   }
 
-  static boolean hasManagedDatabase(Shard shard) {
+  public static boolean hasManagedDatabase(Shard shard) {
     return !shard.source().readOnly()
         && shard.source().store().getProperties().hasExternalDatabase();
   }

@@ -58,7 +58,7 @@ public final class NodeState {
   private volatile @Nullable Backlog backlog;
   private volatile @Nullable PendingCommits pendingCommits;
   private volatile long appliedCommit;
-  private volatile long minSnapshot;
+  
   private volatile boolean applying;
   private volatile Progress progress = Progress.NORMAL;
 
@@ -198,20 +198,6 @@ public final class NodeState {
         + " is "
         + state
         + (observed.reason().isEmpty() ? "" : ": " + observed.reason());
-  }
-
-  /** Earlier snapshots would show force-adopted rows with the versions of the replaced ones. */
-  public void setMinSnapshot(long snapshot) {
-    minSnapshot = snapshot;
-  }
-
-  public void checkSnapshot(long snapshot) {
-    if (snapshot < minSnapshot) {
-      throw new DocfedException(
-          ErrorCode.SNAPSHOT_EXPIRED,
-          "snapshot %d has expired: a forced adoption ended at %d"
-              .formatted(snapshot, minSnapshot));
-    }
   }
 
   public long getAppliedCommit() {

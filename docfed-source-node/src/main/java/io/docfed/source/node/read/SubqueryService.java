@@ -151,7 +151,7 @@ public final class SubqueryService implements AutoCloseable {
     long requiredCommit = state.resolveRequiredCommit(subquery, header.lastCommit());
     visibility.checkReadable(subquery);
     if (!(subquery instanceof Subquery.Statistics)) {
-      state.checkSnapshot(header.snapshot());
+      
     }
     scheduleSubquery(call, header.withLastCommit(requiredCommit), subquery, state.getIdConflicts());
   }

@@ -95,6 +95,12 @@ public final class ShardData implements AutoCloseable {
     return Objects.requireNonNull(position.get());
   }
 
+  /** Reads an external database's position without opening its store. */
+  public static LogPosition readLogPosition(StoreProvider provider, Schema schema, Shard shard) {
+    byte[] encoded = provider.readJournalRecord(schema, shard, LOG_POSITION_KEY);
+    return encoded == null ? LogPosition.START : LogPosition.read(new ByteReader(encoded));
+  }
+
   /** Returns the update that records {@code position} and deletes the given journal records. */
   public static JournalUpdate advanceTo(LogPosition position, List<String> deletes) {
     ByteWriter output = new ByteWriter(2 * ByteWriter.MAX_VARINT_BYTES);

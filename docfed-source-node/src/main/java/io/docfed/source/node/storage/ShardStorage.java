@@ -13,7 +13,6 @@ import io.docfed.rpc.ResponseStream;
 import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.mapping.Remapping;
 import io.docfed.source.node.baseline.Adoption;
-import io.docfed.source.node.definition.DefinitionCheck;
 import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.StoreProvider;
@@ -116,12 +115,12 @@ public final class ShardStorage implements AutoCloseable {
 
   /** Writes the {@link StoredMapping}, given the commit log's current metadata. */
   public void recordMapping(Map<String, byte[]> metadata) {
-    long snapshot = DefinitionCheck.findForcedSnapshot(shard.source(), metadata);
+    
     DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(shard.source(), metadata);
     // Until a managed definition is recorded, the operator can correct the mapping.
     if (entry != null && !entry.definition().source().readOnly()) {
-      StoredMapping initial = StoredMapping.findInitial(shard, metadata);
-      run(current -> StoredMapping.write(current, schema, shard, snapshot, initial));
+      
+      run(current -> StoredMapping.write(current, schema, shard));
     }
   }
 
@@ -274,7 +273,7 @@ public final class ShardStorage implements AutoCloseable {
     if (current.versions.getPosition() != 0 || current.hasDocuments(Deadline.createUnlimited())) {
       throw createNotEmptyError(shard);
     }
-    StoredMapping.write(current, schema, shard, position.number(), null);
+    StoredMapping.write(current, schema, shard);
     String importId = formatCopyId(position);
     current.store.discardImport(importId);
     try (BulkLoad load = current.store.beginLoad(importId)) {

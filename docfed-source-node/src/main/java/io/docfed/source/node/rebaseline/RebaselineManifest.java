@@ -1,0 +1,51 @@
+package io.docfed.source.node.rebaseline;
+
+import io.docfed.commitlog.Commit;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The manifest of the {@link Commit.Baseline} that a rebaseline commits. Its encoding is a stored
+ * format.
+ *
+ * @param checksum the {@link ValueChecksum#computeForRows} of the database, under the views
+ * @param encodedViews the source's {@link SourceViews} at that time
+ * @param decidedWrites the earlier writes that the database lacked. No later rebaseline lists them
+ */
+public record RebaselineManifest(
+    long checksum, byte[] encodedViews, List<DocumentCommit> decidedWrites) {
+  /** Keeps the log's entry small. A later rebaseline lists any further write again. */
+  static final int MAX_DECIDED_WRITE_COUNT = 20_000;
+
+  private static final String ID_PREFIX = "rebaseline-";
+
+  static String createBaselineId(Shard shard) {
+    return ID_PREFIX + shard.getName() + "-" + UUID.randomUUID();
+  }
+
+  /** Returns null unless a rebaseline has made the commit. */
+  public static @Nullable RebaselineManifest find(Commit commit) {
+    if (!(commit instanceof Commit.Baseline baseline)
+        || !baseline.baselineId().startsWith(ID_PREFIX)) {
+      return null;
+    }
+    ByteReader input = new ByteReader(baseline.manifest());
+    return new RebaselineManifest(
+        input.readSignedVarLong(),
+        input.readByteArray(),
+        Codecs.readList(input, DocumentCommit::read));
+  }
+
+  byte[] encode() {
+    ByteWriter output = new ByteWriter();
+    output.writeSignedVarLong(checksum);
+    output.writeByteArray(encodedViews);
+    Codecs.writeList(output, decidedWrites, DocumentCommit::write);
+    return output.toByteArray();
+  }
+}

@@ -1,0 +1,192 @@
+package io.docfed.source.node.rebaseline;
+
+import com.google.common.collect.Iterables;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.schema.Schema;
+import io.docfed.source.client.VersionFloor;
+import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.node.apply.ShardCommits;
+import io.docfed.source.node.baseline.AdoptedVersions;
+import io.docfed.source.node.baseline.Adoption;
+import io.docfed.source.node.baseline.ValueChecksum;
+import io.docfed.source.node.definition.StoredMapping;
+import io.docfed.source.node.migration.ForcedAdoptions;
+import io.docfed.source.node.storage.ShardData;
+import io.docfed.source.node.storage.ShardStorage;
+import io.docfed.source.store.Store;
+import io.docfed.source.wire.SourceViews;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a replica past the baselines that have replaced all its shard's rows. The log does not hold
+ * those rows, and the commits before such a baseline do not lead to them. So a store below it
+ * applies no commit: it advances to the last such baseline if it has its rows, and else needs a
+ * copy. Used by one thread.
+ */
+public final class ReplacedRows {
+  /** Precedes a shard's name and the version for which it has raised the floor. */
+  private static final String FLOOR_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "raised-version-floor/";
+
+  /** An open store that lacks a baseline's rows. Each retry would otherwise scan it again. */
+  private record Mismatch(ShardData data, long commitNumber) {}
+
+  private final Shard shard;
+  private final CommitLog log;
+  private final ShardStorage storage;
+  private final AdoptedVersions versions;
+  private final Deadline lifetime;
+
+  /** The log has been searched from searchStart to searchEnd, with lastBaseline as the result. */
+  private long searchStart = Long.MAX_VALUE;
+
+  private LogPosition searchEnd = LogPosition.START;
+  private Commit.@Nullable Baseline lastBaseline;
+  private @Nullable Mismatch mismatch;
+
+  public ReplacedRows(
+      CommitLog log, ShardStorage storage, AdoptedVersions versions, Deadline lifetime) {
+    this.log = log;
+    this.storage = storage;
+    this.versions = versions;
+    this.lifetime = lifetime;
+    shard = storage.getShard();
+  }
+
+  public boolean replacesRows(Commit commit) {
+    return RebaselineManifest.find(commit) != null || ForcedAdoptions.findFence(shard, commit) != 0;
+  }
+
+  /** Returns the last baseline that {@link #replacesRows} after position and up to lastCommit. */
+  public Commit.@Nullable Baseline findLastBaseline(LogPosition position, long lastCommit) {
+    if (!StoredMapping.hasManagedDatabase(shard)) {
+      return null;
+    }
+    if (position.number() < searchStart || position.number() > searchEnd.number()) {
+      searchStart = position.number();
+      searchEnd = position;
+      lastBaseline = null;
+    }
+    for (Commit commit : new ShardCommits(log, shard, searchEnd, lastCommit, lifetime)) {
+      if (replacesRows(commit)) {
+        lastBaseline = (Commit.Baseline) commit;
+      }
+      searchEnd = commit.position();
+    }
+    return lastBaseline != null && lastBaseline.getNumber() > position.number()
+        ? lastBaseline
+        : null;
+  }
+
+  /**
+   * Returns whether the shard's rows were to be replaced after reachableCommit, which is the last
+   * commit that the store has applied or can advance to, and no baseline has done that.
+   */
+  public boolean isBaselineMissing(long reachableCommit, long lastCommit) {
+    if (!StoredMapping.hasManagedDatabase(shard)) {
+      return false;
+    }
+    Map<String, byte[]> metadata = log.readMetadata(lifetime);
+    long fence =
+        Math.max(
+            MappingReplacement.findFence(shard.source(), metadata),
+            ForcedAdoptions.findLastFence(shard, metadata));
+    return reachableCommit < fence && !wasUnattached(fence, lastCommit, metadata);
+  }
+
+  /** No query has seen the rows of a shard before its attachment. */
+  private boolean wasUnattached(long fence, long lastCommit, Map<String, byte[]> metadata) {
+    if (ViewRegistry.listInitialSources(metadata).contains(shard.source().name())) {
+      return false;
+    }
+    Commit first =
+        Iterables.getFirst(
+            new ShardCommits(log, shard, LogPosition.START, lastCommit, lifetime), null);
+    return first == null || first.getNumber() > fence;
+  }
+
+  /** Advances the store to the baseline, or returns false if it has other rows. */
+  public boolean tryAdvanceTo(Commit.Baseline baseline) {
+    return storage.call(
+        data -> {
+          Mismatch candidate = new Mismatch(data, baseline.getNumber());
+          if (candidate.equals(mismatch)
+              || data.versions.getPartialCommit() != 0
+              || !hasRows(data.store, baseline)) {
+            mismatch = candidate;
+            return false;
+          }
+          advanceTo(data, baseline);
+          return true;
+        });
+  }
+
+  private boolean hasRows(Store store, Commit.Baseline baseline) {
+    RebaselineManifest manifest = RebaselineManifest.find(baseline);
+    if (manifest == null) {
+      return ForcedAdoptions.hasValues(
+          store, storage.getSchema(), shard.source(), baseline, lifetime);
+    }
+    SourceViews views = SourceViews.decode(storage.getSchema(), manifest.encodedViews());
+    return views != null
+        && ValueChecksum.computeForRows(store, views.views(), lifetime) == manifest.checksum();
+  }
+
+  /** The position comes last, so that a crash repeats every step. */
+  private void advanceTo(ShardData data, Commit.Baseline baseline) {
+    long forcedFence = ForcedAdoptions.findFence(shard, baseline);
+    long version = forcedFence != 0 ? forcedFence : baseline.getNumber();
+    storage.recordMapping(log.readMetadata(lifetime));
+    expireSnapshots(data, Math.max(baseline.getNumber(), raiseFloorOnce(version)));
+    versions.raiseVersions(data, version, lifetime);
+    data.versions.apply(
+        baseline.getNumber(),
+        List.of(),
+        Adoption.addBaselineMarker(
+            ShardData.advanceTo(baseline.position(), List.of(Rebaseline.LOST_COMMIT_KEY))));
+    data.store.sync();
+  }
+
+  /**
+   * Returns whether a release of format 2 has forced the shard's rows. It raised the floor after
+   * its commit, and kept the expiry of the snapshots in memory, so this repeats both.
+   */
+  public boolean completeForcedAdoption() {
+    long fence =
+        StoredMapping.hasManagedDatabase(shard)
+            ? ForcedAdoptions.findLastFence(shard, log.readMetadata(lifetime))
+            : 0;
+    if (fence != 0) {
+      storage.run(data -> expireSnapshots(data, Math.max(fence, raiseFloorOnce(fence))));
+    }
+    return fence != 0;
+  }
+
+  private static void expireSnapshots(ShardData data, long oldestSnapshot) {
+    if (data.versions.getOldestSnapshot() < oldestSnapshot) {
+      data.versions.applyWithoutCommit(List.of(), oldestSnapshot);
+    }
+  }
+
+  /**
+   * Returns the first snapshot that shows no document with a version up to replacedVersion, or 0 if
+   * the source stores the versions itself.
+   */
+  private long raiseFloorOnce(long replacedVersion) {
+    if (shard.source().views().stream()
+        .anyMatch(view -> view.fields().contains(Schema.VERSION_FIELD))) {
+      return 0;
+    }
+    String key = FLOOR_PREFIX + shard.getName() + "/" + replacedVersion;
+    if (!log.readMetadata(lifetime).containsKey(key)) {
+      VersionFloor.raise(log, lifetime);
+      log.putMetadata(key, new byte[1], lifetime);
+    }
+    return VersionFloor.findNext(log.readMetadata(lifetime), replacedVersion);
+  }
+}

@@ -1,0 +1,58 @@
+package io.docfed.store.mongodb;
+
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.ReplaceOptions;
+import com.mongodb.client.model.Updates;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes a managed database's side state, and leaves its mapped collections guarded. A transaction
+ * cannot drop collections, so the state is marked first and dropped last.
+ */
+final class SideCollectionReset {
+  private static final String RESETTING = "resetting";
+
+  private SideCollectionReset() {}
+
+  static void run(
+      Database database, List<MappedFragment> fragments, Map<String, byte[]> journalRecords) {
+    var _ = SourceCheck.check(database, fragments, true);
+    database.abortEarlierTransactions();
+    SideCollections side = new SideCollections(database.getSource());
+    MongoCollection<BsonDocument> states = database.getCollection(side.getStateName());
+    BsonDocument state = states.findOneAndUpdate(Filters.empty(), Updates.set(RESETTING, true));
+    if (state != null) {
+      UnmappedCollections.releaseAll(database, fragments, side, state);
+    }
+    MongoCollection<BsonDocument> journal =
+        database.getCollectionWithoutTimeout(side.getJournalName());
+    journalRecords.forEach(
+        (key, value) ->
+            journal.replaceOne(
+                Filters.eq(key),
+                new BsonDocument(SideCollections.VALUE, new BsonBinary(value)),
+                new ReplaceOptions().upsert(true)));
+    journal.deleteMany(Filters.nin(SideCollections.ID, journalRecords.keySet()));
+    for (String name : database.getDatabase().listCollectionNames().into(new ArrayList<>())) {
+      if (side.isStagedName(name)
+          || List.of(side.getVersionsName(), side.getLoadsName(), side.getCheckpointName())
+              .contains(name)) {
+        database.getCollection(name).drop();
+      }
+    }
+    states.drop();
+  }
+
+  static void checkFinished(Database database, @Nullable BsonDocument state) {
+    if (state != null && state.containsKey(RESETTING)) {
+      throw database.createUnreachableException(
+          "a rebaseline of its database was interrupted; run `docfed source rebaseline` again");
+    }
+  }
+}
