@@ -126,7 +126,8 @@ public interface CommitLog extends AutoCloseable {
   /**
    * Commits a {@link Commit.Baseline}, and returns its number. Idempotent for one baselineId. It is
    * also a {@linkplain #commitFence fence}. The parameters and errors are as in {@link
-   * #commitImport}. A change to the shard after checkedSnapshot is a VERSION_CONFLICT too, and a checkedSnapshot of {@link Long#MAX_VALUE} conflicts with nothing.
+   * #commitImport}. A change to the shard after checkedSnapshot is a VERSION_CONFLICT too, and a
+   * checkedSnapshot of {@link Long#MAX_VALUE} conflicts with nothing.
    */
   long commitBaseline(
       String baselineId,

@@ -130,9 +130,13 @@ class TypedCommitTest {
     assertThat(commitAt(log.readHead(NO_DEADLINE), "west")).isEqualTo(new Decision.Accepted(1));
 
     assertThatThrownBy(
-            () -> log.commitBaseline("west", 0, "west", new byte[0], IdRange.ALL, _ -> false, NO_DEADLINE))
+            () ->
+                log.commitBaseline(
+                    "west", 0, "west", new byte[0], IdRange.ALL, _ -> false, NO_DEADLINE))
         .hasMessageContaining("commit 1 has changed shard west");
-    assertThat(log.commitBaseline("east", 0, "east", new byte[0], IdRange.ALL, _ -> false, NO_DEADLINE))
+    assertThat(
+            log.commitBaseline(
+                "east", 0, "east", new byte[0], IdRange.ALL, _ -> false, NO_DEADLINE))
         .isEqualTo(2);
   }
 

@@ -96,7 +96,6 @@ class AdoptionTest {
       if (change.equals(STALE_UPDATE)) {
         waitForState(federation, FIRST, "recovering");
       }
-      
 
       startOnCopy(federation, FIRST, TRUNCATION);
       assertAccepted(federation, FIRST);
@@ -430,7 +429,9 @@ class AdoptionTest {
 
         startOnMongo(federation, first, "{id: 2, region: 'N', reference: 'b'}");
         assertRefused(federation, FIRST);
-        new Rebaselines(federation, config).acceptAndRestart(FIRST).sendRequests(federation.getClient(0));
+        new Rebaselines(federation, config)
+            .acceptAndRestart(FIRST)
+            .sendRequests(federation.getClient(0));
         waitForState(federation, FIRST, "ready");
         assertThat(queryOrders(federation).getColumn("reference")).containsExactly("new", "b");
       }
@@ -476,7 +477,9 @@ class AdoptionTest {
     ObjectNode nodeConfig = config.deepCopy();
     nodeConfig
         .withObject("/sources/north/store")
-        .set("options", Json.MAPPER.valueToTree(server.getStoreOptions("copy" + (databaseCount - 1))));
+        .set(
+            "options",
+            Json.MAPPER.valueToTree(server.getStoreOptions("copy" + (databaseCount - 1))));
     new Rebaselines(federation, nodeConfig).acceptAndRestart(node);
   }
 

@@ -197,11 +197,7 @@ class ManagedBackupTest {
     Polling.waitUntil(
         "shop is ready or lacks values",
         () ->
-            cluster
-                .fetchStatus()
-                .get("shop")
-                .toString()
-                .matches(".*(\"ready\"|lacks the rows).*"));
+            cluster.fetchStatus().get("shop").toString().matches(".*(\"ready\"|lacks the rows).*"));
     queryOrders().requireError(503, "SOURCE_UNREACHABLE");
   }
 
@@ -257,7 +253,8 @@ class ManagedBackupTest {
     JsonNode edited = new YAMLMapper().readTree(Files.readString(file));
     edited.withObject("/sources/shop/store/options/mapping/orders/fields/total").put("unit", 10);
     Files.writeString(file, edited.toString());
-    assertThat(cluster.runCommand("cluster", "up").standardError()).contains("source rebaseline shop");
+    assertThat(cluster.runCommand("cluster", "up").standardError())
+        .contains("source rebaseline shop");
     cluster.runCommand("source", "rebaseline", "shop").requireSuccess();
     cluster.runCommand("cluster", "up").requireSuccess();
     assertThat(readOrders().findValuesAsText("total")).containsExactly("100", "200");

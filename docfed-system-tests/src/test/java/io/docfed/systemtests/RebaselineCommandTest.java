@@ -55,7 +55,8 @@ class RebaselineCommandTest {
       assertThat(refusal.exitCode()).isEqualTo(1);
       assertThat(refusal.standardError()).contains("--export", "--discard");
       assertThat(refusal.standardOutput())
-          .containsSubsequence("a-1", "the header is absent", "a-2", "another carrier", "not compared");
+          .containsSubsequence(
+              "a-1", "the header is absent", "a-2", "another carrier", "not compared");
       client.sendQuery(CARRIERS).requireError(503, "SOURCE_UNREACHABLE");
 
       Path requests = cluster.resolvePath("requests");
@@ -95,7 +96,8 @@ class RebaselineCommandTest {
   private static Commands.Result runRebaseline(ProcessCluster cluster, String... arguments)
       throws Exception {
     return cluster.runCommand(
-        Stream.concat(Stream.of("source", "rebaseline"), Stream.of(arguments)).toArray(String[]::new));
+        Stream.concat(Stream.of("source", "rebaseline"), Stream.of(arguments))
+            .toArray(String[]::new));
   }
 
   private static List<String> queryCarriers(ApiClient client) {

@@ -93,18 +93,25 @@ class RebaselineReplicaTest {
     waitForRefusal(SECOND, "lacks the rows");
     amendReference(3, "last");
     List<String> expected = queryOrders();
-    assertThat(expected).map(row -> row.split(" ", -1)[0]).containsExactly("own", "own", "last", "4");
+    assertThat(expected)
+        .map(row -> row.split(" ", -1)[0])
+        .containsExactly("own", "own", "last", "4");
 
     // No amendment is replayed into the database that the log began with.
     startOnDatabase("initial");
     waitForRefusal(SECOND, "lacks the rows");
-    assertThatThrownBy(() -> server.execute("initial", "SELECT 1 / count(*) FROM orders WHERE reference = 'new'"))
+    assertThatThrownBy(
+            () ->
+                server.execute(
+                    "initial", "SELECT 1 / count(*) FROM orders WHERE reference = 'new'"))
         .hasMessageContaining("division by zero");
 
     for (String database : List.of("equal", "south")) {
       federation.restartNodes(config, FIRST);
       startOnDatabase(database);
-      federation.getClusterFile().waitUntilReady(federation.getClusterFile().getNodes("source"), () -> {});
+      federation
+          .getClusterFile()
+          .waitUntilReady(federation.getClusterFile().getNodes("source"), () -> {});
       federation.stopNode(FIRST);
       assertThat(queryOrders()).as(database).isEqualTo(expected);
     }
@@ -125,7 +132,8 @@ class RebaselineReplicaTest {
     assertThatThrownBy(
             () -> new Rebaselines(federation, config).accept(FIRST, _ -> amendReference(2, "late")))
         .isInstanceOfSatisfying(
-            DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.VERSION_CONFLICT));
+            DocfedException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.VERSION_CONFLICT));
 
     assertThat(queryOrders().get(1)).startsWith("late");
   }
@@ -147,7 +155,8 @@ class RebaselineReplicaTest {
     return callLog(
         (log, _) -> {
           long fence = log.commitFence(Deadline.createUnlimited());
-          log.putMetadata("forced-adoption/north", Longs.toByteArray(fence), Deadline.createUnlimited());
+          log.putMetadata(
+              "forced-adoption/north", Longs.toByteArray(fence), Deadline.createUnlimited());
           return fence;
         });
   }
@@ -173,7 +182,8 @@ class RebaselineReplicaTest {
                     output.writeVarLong(field.index());
                   });
               try (Store store =
-                  StoreProvider.forSource(shard.source()).openReadOnly(catalog.getSchema(), shard)) {
+                  StoreProvider.forSource(shard.source())
+                      .openReadOnly(catalog.getSchema(), shard)) {
                 manifest.writeSignedVarLong(
                     ValueChecksum.compute(
                         store,
@@ -186,7 +196,11 @@ class RebaselineReplicaTest {
               manifest.writeByteArray(SourceViews.of(shard.source()).encode());
               return log.commitBaseline(
                   "adopt-north-forced-" + fence,
-                  Long.MAX_VALUE, shard.getName(), manifest.toByteArray(), IdRange.empty(catalog.getSchema().identityType()), _ -> false,
+                  Long.MAX_VALUE,
+                  shard.getName(),
+                  manifest.toByteArray(),
+                  IdRange.empty(catalog.getSchema().identityType()),
+                  _ -> false,
                   deadline);
             });
   }
@@ -195,7 +209,8 @@ class RebaselineReplicaTest {
     ClusterConfig cluster = ClusterConfig.load(federation.getClusterFile().path());
     try (ClusterConnection connection = new ClusterConnection(cluster);
         CommitLog log =
-            CommitLogs.connect(cluster.federation(), cluster.getTopology(), connection.getTransport())) {
+            CommitLogs.connect(
+                cluster.federation(), cluster.getTopology(), connection.getTransport())) {
       return action.apply(log, cluster.federation());
     }
   }
@@ -231,7 +246,9 @@ class RebaselineReplicaTest {
         "a replica answers",
         () -> {
           answer.set(
-              federation.getClient(0).sendQuery("SELECT reference, _version FROM orders ORDER BY id"));
+              federation
+                  .getClient(0)
+                  .sendQuery("SELECT reference, _version FROM orders ORDER BY id"));
           return answer.get().status() == 200;
         });
     return answer

@@ -178,7 +178,9 @@ class RebaselineTest {
       createOrders("other_", Map.of(1, "other", 2, "other", 4, "other"));
       config
           .withObject("/sources/shop/store/options")
-          .set("mapping", YAML.readTree("{orders: {name: other_orders}, lines: {name: other_lines}}"));
+          .set(
+              "mapping",
+              YAML.readTree("{orders: {name: other_orders}, lines: {name: other_lines}}"));
 
       Rebaselines.Result result = acceptDatabase();
 
@@ -186,7 +188,8 @@ class RebaselineTest {
       result.sendRequests(federation.getClient(0));
       federation.restartNodes(config, NODE);
       assertThat(queryOrders())
-          .containsExactly("1 other [other, other]", "2 own [other, other]", "4 other [other, other]");
+          .containsExactly(
+              "1 other [other, other]", "2 own [other, other]", "4 other [other, other]");
     }
 
     @Test
@@ -320,7 +323,8 @@ class RebaselineTest {
       config.withObject("/sources/notes").put("view", "SELECT id, note FROM orders");
       createOrders("", Map.of());
       federation = LocalFederation.start(config, List.of(), 1);
-      commitAmendment(1, "{create: {state: new, note: x, lines: [{n: 1, label: a}, {n: 2, label: b}]}}");
+      commitAmendment(
+          1, "{create: {state: new, note: x, lines: [{n: 1, label: a}, {n: 2, label: b}]}}");
 
       acceptAfter("DELETE FROM orders; DELETE FROM lines WHERE n = 2")
           .sendRequests(federation.getClient(0));
@@ -406,7 +410,8 @@ class RebaselineTest {
       startFederation();
       federation.stopNode(NODE);
       server.execute(
-          "shop", "ALTER TABLE orders DISABLE TRIGGER USER; UPDATE orders SET state = NULL WHERE id = 3");
+          "shop",
+          "ALTER TABLE orders DISABLE TRIGGER USER; UPDATE orders SET state = NULL WHERE id = 3");
       assertThatThrownBy(this::acceptDatabase).hasMessageContaining("state");
       server.execute("shop", "UPDATE orders SET state = 'own' WHERE id = 3");
 
@@ -482,7 +487,8 @@ class RebaselineTest {
         .map(
             row ->
                 "%s %s %s"
-                    .formatted(row.get("id"), row.get("state").asText(), row.findValuesAsText("label")))
+                    .formatted(
+                        row.get("id"), row.get("state").asText(), row.findValuesAsText("label")))
         .toList();
   }
 

@@ -104,8 +104,10 @@ class RemappedDatabaseTest {
         if (isUpgrade) {
           revertToEarlierRelease(federation);
         }
-        assertThatThrownBy(() -> replaceMapping(federation, OTHER_COLUMN)).hasMessageContaining("NULL");
-        server.execute("shop", "SET docfed.writer = on; UPDATE orders SET other = 'filled' WHERE id = 4");
+        assertThatThrownBy(() -> replaceMapping(federation, OTHER_COLUMN))
+            .hasMessageContaining("NULL");
+        server.execute(
+            "shop", "SET docfed.writer = on; UPDATE orders SET other = 'filled' WHERE id = 4");
         replaceMapping(federation, OTHER_COLUMN);
         assertStatesAcrossRestart(federation, OTHER_COLUMN, "new", "created");
       }
@@ -121,7 +123,8 @@ class RemappedDatabaseTest {
       server.execute("shop", "INSERT INTO orders VALUES (3, 7, 'old', 'unselected')");
       try (LocalFederation federation = startWithAmendments()) {
         federation.stopNode(NODE);
-        server.execute("shop", "SET docfed.writer = on; UPDATE orders SET other = 'old' WHERE id = 4");
+        server.execute(
+            "shop", "SET docfed.writer = on; UPDATE orders SET other = 'old' WHERE id = 4");
         assertThatThrownBy(() -> replaceMapping(federation, OTHER_COLUMN))
             .hasMessageContaining("is outside the view");
         federation.startNode(NODE, original);

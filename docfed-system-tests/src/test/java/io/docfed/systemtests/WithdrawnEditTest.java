@@ -129,7 +129,8 @@ class WithdrawnEditTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void rebaselineWithEitherMappingExportsTheAmendmentsOfEveryShard(boolean isWithdrawn) throws Exception {
+  void rebaselineWithEitherMappingExportsTheAmendmentsOfEveryShard(boolean isWithdrawn)
+      throws Exception {
     server.execute(
         "south",
         "ALTER TABLE orders ADD code text DEFAULT 'unset', ALTER reference SET DEFAULT gen_random_uuid()");

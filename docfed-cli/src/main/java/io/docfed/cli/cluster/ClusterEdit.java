@@ -114,7 +114,8 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
     }
   }
 
-  private void checkDatabase(Schema schema, Shard shard, DefinitionRegistry.@Nullable Entry accepted) {
+  private void checkDatabase(
+      Schema schema, Shard shard, DefinitionRegistry.@Nullable Entry accepted) {
     SourceDefinition edited = SourceDefinition.of(schema, shard.source());
     Source before = previous.federation().findSource(shard.source().name());
     try {
@@ -126,11 +127,9 @@ record ClusterEdit(ClusterDirectory directory, ClusterConfig previous) {
       if (accepted != null
           && !accepted.definition().source().readOnly()
           && (MappingChange.exists(accepted.definition(), edited)
-              || (before != null && !before.store().equals(shard.source().store())))
-          ) {
+              || (before != null && !before.store().equals(shard.source().store())))) {
         new MappingChange(accepted.definition(), schema, shard, Deadline.createUnlimited())
-            .checkKeepsValues(
-                );
+            .checkKeepsValues();
       }
     } catch (DocfedException e) {
       // The node waits for its database, and repeats these checks.

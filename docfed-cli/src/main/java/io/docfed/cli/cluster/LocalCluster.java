@@ -12,7 +12,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
 import io.docfed.server.auth.Tokens;
-import io.docfed.source.client.SourceNodeStatus;
+import io.docfed.source.client.StatusReason.Code;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.net.BindException;
@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,6 +38,9 @@ public final class LocalCluster implements AutoCloseable {
 
   /** A node may refuse its file briefly, while its database is being restored. */
   private static final Duration MISMATCH_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Set<Code> CONTRADICTION_CODES =
+      Set.of(Code.DEFINITION_REFUSED, Code.ROWS_DIFFER, Code.BASELINE_REQUIRED, Code.LOG_DIVERGED);
 
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -193,12 +197,12 @@ public final class LocalCluster implements AutoCloseable {
           throw processes.createExitError(other.getName());
         }
       }
-      if (String.valueOf(status.detail()).contains(SourceNodeStatus.ID_CONFLICT_PREFIX)) {
+      if (status.code() == Code.ID_CONFLICT) {
         throw new CommandException(
             "node %s cannot become ready: %s. `docfed config check --values` lists all such conflicts"
                 .formatted(node.getName(), status.detail()));
       }
-      if (isRefusingCurrentFile(status)
+      if (isContradictedByLog(status)
           && mismatchDeadlines
               .computeIfAbsent(node, _ -> Deadline.after(MISMATCH_TIMEOUT))
               .isExpired()) {
@@ -222,16 +226,15 @@ public final class LocalCluster implements AutoCloseable {
               + (readyCount + 1)
               + " of "
               + nodes.size()
-              + (status.detail() == null || status.detail().startsWith(ClusterConnection.NO_ANSWER)
-                  ? ""
-                  : ": " + status.detail()));
+              + (status.detail() == null || status.code() == null ? "" : ": " + status.detail()));
       Thread.sleep(POLL_MILLIS);
     }
   }
 
   /** Returns whether the commit log contradicts a node that a restart would not change. */
-  private boolean isRefusingCurrentFile(NodeStatus status) throws IOException {
-    return String.valueOf(status.detail()).contains("federation file")
+  private boolean isContradictedByLog(NodeStatus status) throws IOException {
+    return status.code() != null
+        && CONTRADICTION_CODES.contains(status.code())
         && localNodes.contains(status.node())
         && processes.listOutdatedNodes(List.of(status.node())).isEmpty();
   }
@@ -256,19 +259,19 @@ public final class LocalCluster implements AutoCloseable {
             ? processes.findAnyProcess(node.getName()).map(ProcessHandle::pid).orElse(null)
             : null;
     if (isLocal && pid == null) {
-      return new NodeStatus(node, null, "down", "no process");
+      return new NodeStatus(node, null, "down", "no process", null);
     }
     ClusterConnection.Readiness readiness = connection.fetchReadiness(node);
     String reason = readiness.reason();
     boolean isReady =
-        readiness.isReady()
-            && !(awaitsEdits && reason.startsWith(SourceNodeStatus.PENDING_EDIT_PREFIX));
-    boolean isUnreachable = !isLocal && reason.startsWith(ClusterConnection.NO_ANSWER);
+        readiness.isReady() && !(awaitsEdits && readiness.code() == Code.DEFINITION_PENDING);
+    boolean isUnreachable = !isLocal && readiness.code() == null;
     return new NodeStatus(
         node,
         pid,
         isReady ? "ready" : isUnreachable ? "down" : "recovering",
-        Strings.emptyToNull(reason));
+        Strings.emptyToNull(reason),
+        readiness.code());
   }
 
   private static void checkUpdate(

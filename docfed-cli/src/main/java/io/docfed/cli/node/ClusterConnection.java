@@ -8,6 +8,7 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.SourceNodeStatus;
+import io.docfed.source.client.StatusReason.Code;
 import io.docfed.view.node.ViewHostStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,19 +21,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects a command to the nodes of a cluster, with the nodes' own credentials. */
 public final class ClusterConnection implements AutoCloseable {
-  /** The start of a probe's result for a node that cannot be reached. */
-  public static final String NO_ANSWER = "no answer: ";
-
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_EVENT_LOOPS = 4;
+
+  /** The documented value of a mediator's {@code GET /health}. */
+  private static final String OUTDATED_HEALTH_STATUS = "federation file outdated";
 
   /**
    * Whether a node serves.
    *
    * @param reason why it does not, or what limits a ready source, or empty
+   * @param code the kind of that reason, or null if the node has not answered
    */
-  public record Readiness(boolean isReady, String reason) {
-    private static final Readiness READY = new Readiness(true, "");
+  public record Readiness(boolean isReady, String reason, @Nullable Code code) {
+    private static final Readiness READY = new Readiness(true, "", Code.NONE);
+
+    private static Readiness createStarting(String reason) {
+      return new Readiness(false, reason, Code.STARTING);
+    }
   }
 
   private final ClusterConfig config;
@@ -72,16 +78,17 @@ public final class ClusterConnection implements AutoCloseable {
         case SOURCE -> {
           SourceNodeStatus status = SourceNodeStatus.fetch(getPeer(node), deadline);
           yield status.state() == SourceNodeStatus.State.READY
-              ? new Readiness(true, status.reason())
+              ? new Readiness(true, status.reason(), status.reasonCode())
               : new Readiness(
-                  false, status.state().name().toLowerCase(Locale.ROOT) + ": " + status.reason());
+                  false,
+                  status.state().name().toLowerCase(Locale.ROOT) + ": " + status.reason(),
+                  status.reasonCode());
         }
         case COMMIT_LOG -> {
           LogNodeStatus status = LogNodeStatus.fetch(getPeer(node), deadline);
           yield status.ready()
               ? Readiness.READY
-              : new Readiness(
-                  false,
+              : Readiness.createStarting(
                   status.reason().isEmpty()
                       ? "catching up with the other commit-log nodes"
                       : status.reason());
@@ -89,20 +96,23 @@ public final class ClusterConnection implements AutoCloseable {
         case VIEW ->
             ViewHostStatus.fetch(getPeer(node), deadline).isReady()
                 ? Readiness.READY
-                : new Readiness(false, "opening its views and catching up with the commit log");
+                : Readiness.createStarting("opening its views and catching up with the commit log");
         case MEDIATOR -> {
           MediatorClient client = Objects.requireNonNull(mediators.get(node.getName()));
           MediatorClient.Response health =
               client.send(client.createRequest("/health").timeout(PROBE_TIMEOUT));
+          String status =
+              health.body().path("status").asText("GET /health returns " + health.status());
           yield health.status() == 200
               ? Readiness.READY
               : new Readiness(
                   false,
-                  health.body().path("status").asText("GET /health returns " + health.status()));
+                  status,
+                  status.equals(OUTDATED_HEALTH_STATUS) ? Code.DEFINITION_REFUSED : Code.STARTING);
         }
       };
     } catch (DocfedException | IOException e) {
-      return new Readiness(false, NO_ANSWER + e.getMessage());
+      return new Readiness(false, "no answer: " + e.getMessage(), null);
     }
   }
 

@@ -81,7 +81,8 @@ public final class RebaselineCommand implements Callable<Integer> {
     }
     if (exportDirectory != null
         && Files.exists(exportDirectory)
-        && !(Files.isDirectory(exportDirectory) && MoreFiles.listFiles(exportDirectory).isEmpty())) {
+        && !(Files.isDirectory(exportDirectory)
+            && MoreFiles.listFiles(exportDirectory).isEmpty())) {
       throw new CommandException("--export: " + exportDirectory + " is not an empty directory");
     }
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath());
@@ -120,7 +121,8 @@ public final class RebaselineCommand implements Callable<Integer> {
   private List<NodeConfig> selectNodes(LocalCluster cluster) {
     List<NodeConfig> sourceNodes = listSourceNodes(cluster);
     if (sourceNodes.isEmpty()) {
-      List<String> names = Lists.transform(cluster.getConfig().federation().getSources(), Source::name);
+      List<String> names =
+          Lists.transform(cluster.getConfig().federation().getSources(), Source::name);
       throw new CommandException(
           "the federation has no source \"%s\"%s"
               .formatted(sourceName, Suggestions.suggestName(sourceName, names)));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.SourceNodeStatus.State;
+import io.docfed.source.client.StatusReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,6 +30,7 @@ class AppliedCommitWaitTest {
   }
 
   private static SourceNodeStatus createStatus(String reason, long appliedCommit) {
-    return new SourceNodeStatus(State.RECOVERING, reason, appliedCommit, 0, 0, 0, 0, 0, 0);
+    return new SourceNodeStatus(
+        State.RECOVERING, reason, StatusReason.Code.CATCHING_UP, appliedCommit, 0, 0, 0, 0, 0, 0);
   }
 }

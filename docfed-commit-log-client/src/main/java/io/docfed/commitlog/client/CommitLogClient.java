@@ -347,9 +347,11 @@ final class CommitLogClient implements CommitLog {
     }
   }
 
-  private static void checkShardUnchanged(Commit.Amendment amendment, CommitRecord.BulkChange change) {
+  private static void checkShardUnchanged(
+      Commit.Amendment amendment, CommitRecord.BulkChange change) {
     if (change instanceof CommitRecord.Baseline baseline
-        && Iterables.any(amendment.changes(), part -> part.shardName().equals(baseline.shardName()))) {
+        && Iterables.any(
+            amendment.changes(), part -> part.shardName().equals(baseline.shardName()))) {
       throw new DocfedException(
           ErrorCode.VERSION_CONFLICT,
           "commit %d has changed shard %s since its rows were checked"

@@ -286,7 +286,8 @@ final class Transition {
         request.change() instanceof CommitRecord.Baseline baseline
             ? state.lastCommitByShard.getOrDefault(baseline.shardName(), 0L)
             : 0;
-    if (request.checkedSnapshot() < Longs.max(state.lastBulkChange, state.lastCreate, lastShardCommit)) {
+    if (request.checkedSnapshot()
+        < Longs.max(state.lastBulkChange, state.lastCreate, lastShardCommit)) {
       return new Decision.Conflict();
     }
     long number = appendBulkChange(request.change());

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
  * What a source node reports about itself.
  *
  * @param reason why the node is not ready, or what limits a ready one, or empty
+ * @param reasonCode the kind of that reason
  * @param appliedCommit the last commit that touched the shard and was applied
  * @param oldestSnapshot the oldest snapshot that the node can read
  * @param activeRequestCount subqueries that wait or run
@@ -22,6 +23,7 @@ import java.util.stream.LongStream;
 public record SourceNodeStatus(
     State state,
     String reason,
+    StatusReason.Code reasonCode,
     long appliedCommit,
     long oldestSnapshot,
     long activeRequestCount,
@@ -29,15 +31,6 @@ public record SourceNodeStatus(
     long inlineRequestCount,
     long intentCount,
     long revisionCount) {
-  /**
-   * Begins the reason of a node whose ids conflict with another shard's. The state does not resolve
-   * without an operator.
-   */
-  public static final String ID_CONFLICT_PREFIX = "it has rows with ";
-
-  /** Begins the reason of a node whose edit is not in effect yet. */
-  public static final String PENDING_EDIT_PREFIX = "its new view takes effect ";
-
   /** A node answers subqueries only while it is READY. */
   public enum State {
     RECOVERING,
@@ -55,6 +48,7 @@ public record SourceNodeStatus(
     return new SourceNodeStatus(
         State.valueOf(input.readString()),
         input.readString(),
+        StatusReason.Code.valueOf(input.readString()),
         input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),
@@ -68,6 +62,7 @@ public record SourceNodeStatus(
     ByteWriter output = new ByteWriter();
     output.writeString(state.name());
     output.writeString(reason);
+    output.writeString(reasonCode.name());
     LongStream.of(
             appliedCommit,
             oldestSnapshot,

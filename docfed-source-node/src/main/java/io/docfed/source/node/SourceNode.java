@@ -14,10 +14,10 @@ import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceNodeStatus;
+import io.docfed.source.client.StatusReason;
 import io.docfed.source.client.ViewPoll;
-import io.docfed.source.node.apply.LogFollower;
-import io.docfed.source.node.baseline.AdoptedVersions;
 import io.docfed.source.node.baseline.AdoptionPoll;
+import io.docfed.source.node.baseline.ExternalRows;
 import io.docfed.source.node.baseline.PartitionCheck;
 import io.docfed.source.node.baseline.PartitionValidator;
 import io.docfed.source.node.baseline.RowAttachment;
@@ -27,6 +27,8 @@ import io.docfed.source.node.definition.DefinitionFile;
 import io.docfed.source.node.definition.RangeActivation;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.lifecycle.ProgressMonitor;
+import io.docfed.source.node.lifecycle.ReplicaContext;
+import io.docfed.source.node.lifecycle.ReplicaLifecycle;
 import io.docfed.source.node.prepare.PrepareService;
 import io.docfed.source.node.prepare.RuleMonitor;
 import io.docfed.source.node.read.SubqueryService;
@@ -51,7 +53,8 @@ public final class SourceNode implements AutoCloseable {
   private final ShardStorage storage;
   private final Transport transport;
   private final CommitLog log;
-  private final LogFollower follower;
+  private final ExternalRows externalRows;
+  private final ReplicaLifecycle follower;
   private final DefinitionActivation activation;
   private final SubqueryService subqueries;
   private final TransferService transfers;
@@ -85,17 +88,11 @@ public final class SourceNode implements AutoCloseable {
     PartitionValidator partitionGate =
         new PartitionValidator(
             new PartitionCheck(federation, shard, topology, transport, storage), storage);
-    AdoptedVersions adoptedVersions = new AdoptedVersions(federation, shard, log, storage);
-    follower =
-        new LogFollower(
-            shard,
-            log,
-            state,
-            storage,
-            partitionGate,
-            adoptedVersions,
-            replicas,
-            new AdoptionPoll(transport, replicaNodes));
+    ReplicaContext context =
+        new ReplicaContext(shard, log, state, storage, Deadline.createUnlimited());
+    externalRows =
+        ExternalRows.create(federation, context, new AdoptionPoll(transport, replicaNodes));
+    follower = new ReplicaLifecycle(context, externalRows, partitionGate, replicas);
     followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
     ViewPoll.Client polls =
         new ViewPoll.Client(
@@ -122,8 +119,8 @@ public final class SourceNode implements AutoCloseable {
                     shard,
                     log,
                     new PartitionCheck(federation, shard, topology, transport, storage)),
-                adoptedVersions,
-                follower.getAdoptionCommits(),
+                externalRows.versions(),
+                externalRows.commits(),
                 () -> startFollower(definitionCheck),
                 () -> {
                   storage.recordMapping(definitionCheck.getVerifiedMetadata());
@@ -231,8 +228,7 @@ public final class SourceNode implements AutoCloseable {
             .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
     transfers.addRoutes(routes);
     ViewPoll.addRoutes(routes, activation::hasAccepted);
-    AdoptionPoll.addRoutes(routes, follower::mayHaveRowsToAdopt);
-    follower.getReplicaComparison().addRoutes(routes);
+    externalRows.addRoutes(routes);
     transport.listen(node, routes);
     prepareThread.start();
     if (!isReadOnly) {
@@ -268,7 +264,8 @@ public final class SourceNode implements AutoCloseable {
     ShardData data = storage.peekData();
     return new SourceNodeStatus(
         current.state(),
-        current.reason(),
+        current.reason().message(),
+        current.reason().code(),
         state.getAppliedCommit(),
         data == null ? 0 : data.versions.getOldestSnapshot(),
         subqueries.getActiveCount(),
@@ -287,7 +284,7 @@ public final class SourceNode implements AutoCloseable {
     if (closed.getAndSet(true)) {
       return;
     }
-    state.enter(SourceNodeStatus.State.DRAINING, "");
+    state.enter(SourceNodeStatus.State.DRAINING, StatusReason.NONE);
     Deadline drainDeadline = Deadline.after(DRAIN_TIMEOUT);
     while (subqueries.getActiveCount() > 0 && !drainDeadline.isExpired()) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));

@@ -92,8 +92,9 @@ public interface StoreProvider {
   /**
    * Makes a managed external database a newly adopted one: it keeps the owner's rows, and has
    * position 0, no versions, no staged loads, and only journalRecords in its journal. No store may
-   * be open. If a row does not fit the source's views, this throws SOURCE_ERROR and changes nothing.
-   * After any other failure, the database is unchanged, or opens only after a repeated call.
+   * be open. If a row does not fit the source's views, this throws SOURCE_ERROR and changes
+   * nothing. After any other failure, the database is unchanged, or opens only after a repeated
+   * call.
    */
   default void resetSideState(Schema schema, Shard shard, Map<String, byte[]> journalRecords) {
     throw new DocfedException(

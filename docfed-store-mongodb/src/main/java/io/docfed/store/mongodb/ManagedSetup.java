@@ -58,9 +58,7 @@ final class ManagedSetup {
     WriteMonitor.checkReplacedCollections(database, fragments, side);
     PropertyCheck properties = PropertyCheck.fromState(state);
     List<MappedFragment> newFragments =
-        fragments.stream()
-            .filter(fragment -> isNew(fragment, state))
-            .toList();
+        fragments.stream().filter(fragment -> isNew(fragment, state)).toList();
     for (MappedFragment fragment : fragments) {
       if (isNew(fragment, state)) {
         createIfAbsent(database, fragment.collectionName());

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the log ahead of the {@link LogFollower}, from the start of a large commit until the
+ * Reads the log ahead of the {@link CommitApplier}, from the start of a large commit until the
  * follower has caught up, so that reads need not wait for it. See journal/bugs/large-commits.md.
  * Used by the follower's thread.
  */

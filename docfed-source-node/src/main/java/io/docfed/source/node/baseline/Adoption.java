@@ -50,13 +50,12 @@ public final class Adoption {
   private final NodeState state;
   private final ShardStorage storage;
   private final Deadline lifetime;
-  
+
   private final AdoptionCommits commits;
 
   private int acceptedGeneration;
 
   private boolean isUpgradePending;
-  
 
   public Adoption(
       Shard shard,
@@ -73,7 +72,6 @@ public final class Adoption {
     this.state = state;
     this.storage = storage;
     this.lifetime = lifetime;
-    
   }
 
   /**
@@ -201,6 +199,11 @@ public final class Adoption {
     return shard.source().store().getProperties().hasExternalDatabase()
         && !isOnlyReplica
         && readLatestEntry(shard, log, lifetime).generation() != acceptedGeneration;
+  }
+
+  /** Returns whether the store has rows and no commit. Thread-safe. */
+  boolean hasInitialRows() {
+    return storage.call(data -> data.versions.getPosition() == 0 && data.hasDocuments(lifetime));
   }
 
   public String describeDifference() {

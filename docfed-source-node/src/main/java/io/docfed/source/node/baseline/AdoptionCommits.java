@@ -39,13 +39,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records the existing values that an external shard adopts after its first rows: those of an
- * appended field or collection, and those of the rows that a wider selection adds. The log holds only their checksum, in a baseline, and a store
- * passes that commit only if it has them. Thread-safe.
+ * appended field or collection, and those of the rows that a wider selection adds. The log holds
+ * only their checksum, in a baseline, and a store passes that commit only if it has them.
+ * Thread-safe.
  */
 public final class AdoptionCommits {
   private static final Logger LOG = LoggerFactory.getLogger(AdoptionCommits.class);
   private static final String IMPORT_ID_PREFIX = "adopt-";
-  
+
   private static final String UPGRADE_NAME = "upgrade";
 
   /** Precedes the name of a shard that has no unrecorded values from an earlier release. */
@@ -384,7 +385,7 @@ public final class AdoptionCommits {
       int fragmentIndex = manifest.readVarInt();
       int fieldIndex = manifest.readVarInt();
       listFields(source.views()).stream()
- .filter(field -> field.fragmentIndex() == fragmentIndex && field.index() == fieldIndex)
+          .filter(field -> field.fragmentIndex() == fragmentIndex && field.index() == fieldIndex)
           .forEach(fields::add);
     }
     return fields;

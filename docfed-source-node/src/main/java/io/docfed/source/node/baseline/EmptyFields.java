@@ -37,27 +37,25 @@ public final class EmptyFields {
   }
 
   /** Reads the log from the page to its head, if the source has an appended field. */
-  public void scanLogOnce(CommitPage first,  Deadline deadline) {
+  public void scanLogOnce(CommitPage first, Deadline deadline) {
     if (isScanned || first.commits().isEmpty()) {
       return;
     }
     if (shard.source().store().getProperties().hasExternalDatabase()
         && !adoptionCommits.listEarlierViews(log.readMetadata(deadline)).isEmpty()) {
       CommitPage page = first;
-      addCommits(page,  deadline);
+      addCommits(page, deadline);
       while (page.position().number() < first.headNumber()) {
         page = log.readCommits(shard.getName(), page.position(), deadline);
-        addCommits(page,  deadline);
+        addCommits(page, deadline);
       }
     }
     isScanned = true;
   }
 
-  private void addCommits(CommitPage page,  Deadline deadline) {
+  private void addCommits(CommitPage page, Deadline deadline) {
     for (Commit commit : page.commits()) {
-      if (commit instanceof Commit.Baseline imported
-          && AdoptionCommits.isAdoption(imported)
-          ) {
+      if (commit instanceof Commit.Baseline imported && AdoptionCommits.isAdoption(imported)) {
         fieldsByCommit.put(
             imported.getNumber(), adoptionCommits.listEmptyFields(imported, deadline));
       }

@@ -21,6 +21,7 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Transport;
+import io.docfed.source.client.StatusReason;
 import io.docfed.source.node.read.IdConflicts;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.wire.SourceMethods;
@@ -94,7 +95,7 @@ public final class PartitionCheck {
    * @return the description of a misplaced id, or null if there is none
    * @throws DocfedException if this store or another partition cannot answer
    */
-  @Nullable String findMisplacedId(Snapshot snapshot, Deadline deadline) {
+  @Nullable StatusReason findMisplacedId(Snapshot snapshot, Deadline deadline) {
     IdConflicts conflicts = findConflicts(snapshot, deadline, false);
     return conflicts.isEmpty() ? null : describe(conflicts);
   }
@@ -163,8 +164,9 @@ public final class PartitionCheck {
     }
   }
 
-  String describe(IdConflicts conflicts) {
-    return conflicts.describe(federation.getSchema().identityName());
+  StatusReason describe(IdConflicts conflicts) {
+    return StatusReason.Code.ID_CONFLICT.withMessage(
+        conflicts.describe(federation.getSchema().identityName()));
   }
 
   /** Returns the ids that were checked so far, times the shards that they were compared with. */

@@ -6,6 +6,8 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.source.client.SourceNodeStatus.State;
+import io.docfed.source.client.StatusReason;
+import io.docfed.source.client.StatusReason.Code;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.read.IdConflicts;
@@ -67,14 +69,14 @@ public final class PartitionValidator {
   }
 
   /** Returns why a managed store that has applied the snapshot may not answer yet, or null. */
-  public @Nullable String checkAdoptedRows(Snapshot snapshot, Deadline deadline) {
+  public @Nullable StatusReason checkAdoptedRows(Snapshot snapshot, Deadline deadline) {
     byte[] marker = check.isNeeded() ? storage.call(PartitionValidator::readMarker) : markerValue;
     if (Arrays.equals(marker, markerValue)) {
       return null;
     }
     try {
       // An earlier release recorded a pass without its views.
-      String problem = marker.length == 1 ? null : check.findMisplacedId(snapshot, deadline);
+      StatusReason problem = marker.length == 1 ? null : check.findMisplacedId(snapshot, deadline);
       if (problem != null) {
         return problem;
       }
@@ -91,12 +93,13 @@ public final class PartitionValidator {
   }
 
   /** Clients see a node's reason in SOURCE_UNREACHABLE. */
-  static String describeFailure(DocfedException failure) {
-    return "it is comparing its ids with the other partitions: "
-        + (failure instanceof StoredValueException invalid
-                ? invalid.redact("docfed config check --values")
-                : failure)
-            .getMessage();
+  static StatusReason describeFailure(DocfedException failure) {
+    DocfedException shown =
+        failure instanceof StoredValueException invalid
+            ? invalid.redact("docfed config check --values")
+            : failure;
+    return Code.ID_CHECK_PENDING.withMessage(
+        "it is comparing its ids with the other partitions: " + shown.getMessage());
   }
 
   private static byte[] readMarker(ShardData data) {
@@ -113,7 +116,7 @@ public final class PartitionValidator {
   public void monitorReadOnlyRows(CommitLog log, NodeState state, Deadline lifetime)
       throws IOException, InterruptedException {
     if (!check.isNeeded() || Files.exists(markerFile)) {
-      state.enter(State.READY, "");
+      state.enter(State.READY, StatusReason.NONE);
     }
     CountDownLatch cancelled = new CountDownLatch(1);
     lifetime.addCancelListener(cancelled::countDown);
@@ -150,7 +153,7 @@ public final class PartitionValidator {
   /** Returns false if this store, the log or another partition could not answer. */
   private boolean tryUpdateConflicts(
       CommitLog log, NodeState state, Deadline lifetime, boolean runsPass) {
-    String failure = "";
+    StatusReason failure = StatusReason.NONE;
     try {
       Snapshot snapshot = log.readSnapshot(lifetime);
       state.setIdConflicts(check.recheckConflicts(state.getIdConflicts(), snapshot, lifetime));
@@ -165,6 +168,6 @@ public final class PartitionValidator {
     }
     IdConflicts conflicts = state.getIdConflicts();
     state.enter(State.READY, conflicts.isEmpty() ? failure : check.describe(conflicts));
-    return failure.isEmpty();
+    return failure.code() == Code.NONE;
   }
 }

@@ -9,6 +9,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.IdRange;
+import io.docfed.source.client.StatusReason;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +54,10 @@ public final class RowAttachment {
   }
 
   /** Returns why the shard's ids have not passed the check, or null if they have. */
-  public @Nullable String checkIds(Snapshot snapshot, Deadline deadline) {
+  public @Nullable StatusReason checkIds(Snapshot snapshot, Deadline deadline) {
     checkedSnapshot = Objects.requireNonNullElse(checkedSnapshot, snapshot);
     try {
-      String problem =
+      StatusReason problem =
           hasPassed || !check.isNeeded() ? null : check.findMisplacedId(snapshot, deadline);
       hasPassed = problem == null;
       return problem;

@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueChecksum {
   private static final int PAGE_SIZE = 2048;
-  
 
   /**
    * Restricts a checksum to some of the store's rows.

@@ -10,8 +10,9 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.config.ConfigException;
 import io.docfed.source.client.DefinitionRegistry;
-import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.SourceNodeStatus.State;
+import io.docfed.source.client.StatusReason;
+import io.docfed.source.client.StatusReason.Code;
 import io.docfed.source.client.ViewPoll;
 import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.node.baseline.AdoptedVersions;
@@ -94,10 +95,10 @@ public final class DefinitionActivation implements Runnable, AutoCloseable {
         }
       } catch (ConfigException e) {
         state.setVisibility(null);
-        reportRecovery(String.valueOf(e.getMessage()));
+        reportRecovery(Code.DEFINITION_REFUSED.withMessage(e.getMessage()));
       } catch (DocfedException e) {
         if (!isFollowing && e.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
-          reportRecovery(String.valueOf(e.getMessage()));
+          reportRecovery(Code.STARTING.withMessage(e.getMessage()));
         }
         LOG.debug(
             "Activating the views of {} failed, and will be retried: {}", shard, e.getMessage());
@@ -127,7 +128,7 @@ public final class DefinitionActivation implements Runnable, AutoCloseable {
     }
   }
 
-  private void reportRecovery(String reason) {
+  private void reportRecovery(StatusReason reason) {
     if (isFollowing) {
       state.reportActivation(State.RECOVERING, reason);
     } else {
@@ -163,7 +164,7 @@ public final class DefinitionActivation implements Runnable, AutoCloseable {
     }
     String rangeStatus = steps.range().tryActivate(metadata, lifetime);
     if (rangeStatus != null) {
-      reportRecovery(rangeStatus);
+      reportRecovery(Code.DEFINITION_PENDING.withMessage(rangeStatus));
       return false;
     }
     if (!isFollowing) {
@@ -213,7 +214,7 @@ public final class DefinitionActivation implements Runnable, AutoCloseable {
       state.setAppliedCommit(snapshot.getLastCommit(shard));
     }
     steps.definition().getFile().write(entry);
-    state.reportActivation(State.READY, "");
+    state.reportActivation(State.READY, StatusReason.NONE);
     return true;
   }
 
@@ -250,7 +251,9 @@ public final class DefinitionActivation implements Runnable, AutoCloseable {
   /** The follower copies them before it becomes ready again. */
   private boolean tryCopyVersions() {
     if (!steps.versions().isCopied() && state.isReady()) {
-      state.enter(State.RECOVERING, "it is copying its documents' versions from the commit log");
+      state.enter(
+          State.RECOVERING,
+          Code.ADOPTING.withMessage("it is copying its documents' versions from the commit log"));
     }
     return steps.versions().isCopied();
   }
@@ -278,7 +281,7 @@ public final class DefinitionActivation implements Runnable, AutoCloseable {
       List<String> initialNames) {
     if (entry == null && inEffect != null && shard.number() != 0) {
       // Only the first shard's directory is certain to know the shard count of the stored data.
-      state.reportActivation(State.READY, "");
+      state.reportActivation(State.READY, StatusReason.NONE);
       return false;
     }
     if (!state.isReady()
@@ -304,7 +307,7 @@ public final class DefinitionActivation implements Runnable, AutoCloseable {
     if (!state.isReady()) {
       return false;
     }
-    String problem = steps.attachment().checkIds(snapshot, lifetime);
+    StatusReason problem = steps.attachment().checkIds(snapshot, lifetime);
     if (problem != null) {
       state.reportActivation(State.RECOVERING, problem);
       return false;
@@ -315,9 +318,10 @@ public final class DefinitionActivation implements Runnable, AutoCloseable {
     Shard prerequisite = steps.attachment().findPrerequisite(snapshot, initialNames);
     state.reportActivation(
         State.RECOVERING,
-        prerequisite == null
-            ? "it is attaching its rows"
-            : "it waits until shard " + prerequisite + " is attached");
+        Code.DEFINITION_PENDING.withMessage(
+            prerequisite == null
+                ? "it is attaching its rows"
+                : "it waits until shard " + prerequisite + " is attached"));
     return prerequisite == null && steps.attachment().tryCommit(snapshot, lifetime);
   }
 
@@ -338,9 +342,8 @@ public final class DefinitionActivation implements Runnable, AutoCloseable {
   private void reportPendingRestart(List<String> nodeNames) {
     state.reportActivation(
         State.READY,
-        SourceNodeStatus.PENDING_EDIT_PREFIX
-            + "after the restart of "
-            + String.join(", ", nodeNames));
+        Code.DEFINITION_PENDING.withMessage(
+            "its new view takes effect after the restart of " + String.join(", ", nodeNames)));
   }
 
   /** An outdated mediator that does not answer will be stopped by the commit log. */
@@ -350,7 +353,9 @@ public final class DefinitionActivation implements Runnable, AutoCloseable {
       reportPendingRestart(poll.outdatedNames());
     } else if (poll.currentNames().isEmpty()) {
       state.reportActivation(
-          stateWithoutAnswer, SourceNodeStatus.PENDING_EDIT_PREFIX + "once it reaches a mediator");
+          stateWithoutAnswer,
+          Code.DEFINITION_PENDING.withMessage(
+              "its new view takes effect once it reaches a mediator"));
     }
     return poll.outdatedNames().isEmpty() && !poll.currentNames().isEmpty();
   }

@@ -38,7 +38,7 @@ public final class DefinitionCheck {
   private final Shard shard;
   private final CommitLog log;
   private final DefinitionFile file;
-  
+
   private final SourceDefinition own;
 
   /** The recorded mapping that was last compared, which may have taken a scan, and the result. */
@@ -60,7 +60,7 @@ public final class DefinitionCheck {
       CommitLog log,
       DefinitionFile file,
       ViewPoll.Client polls) {
-    
+
     this.federation = federation;
     this.shard = shard;
     this.log = log;
@@ -253,7 +253,6 @@ public final class DefinitionCheck {
       return;
     }
     if (!recorded.getMappingOptions().equals(comparedMapping)
-        
         || (mappingError != null && mappingErrorExpiry.isExpired())) {
       Stopwatch stopwatch = Stopwatch.createStarted();
       try {
@@ -266,7 +265,6 @@ public final class DefinitionCheck {
                 MIN_RETRY_INTERVAL.plus(stopwatch.elapsed().multipliedBy(RETRY_INTERVAL_FACTOR)));
       }
       comparedMapping = recorded.getMappingOptions();
-      
     }
     if (mappingError != null) {
       throw mappingError;

@@ -90,8 +90,7 @@ public record DefinitionFile(Path directory) {
 
   /** Returns whether the directory has any entry that a node or a restore has written. */
   public boolean isDirectoryUsed() throws IOException {
-    return Files.exists(directory)
-        && !MoreFiles.listFiles(directory).isEmpty();
+    return Files.exists(directory) && !MoreFiles.listFiles(directory).isEmpty();
   }
 
   private static byte[] appendChecksum(byte[] encoded) {

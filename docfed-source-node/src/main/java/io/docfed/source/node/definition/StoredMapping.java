@@ -74,8 +74,7 @@ public record StoredMapping(SourceDefinition definition) {
     return new StoredMapping(SourceDefinition.read(new ByteReader(encoded)));
   }
 
-  /**
-   * Must precede the first write of rows to the opened store. */
+  /** Must precede the first write of rows to the opened store. */
   public static void write(ShardData data, Schema schema, Shard shard) {
     if (!hasManagedDatabase(shard)) {
       return;

@@ -5,6 +5,8 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.SourceNodeStatus.State;
+import io.docfed.source.client.StatusReason;
+import io.docfed.source.client.StatusReason.Code;
 import io.docfed.source.node.apply.Backlog;
 import io.docfed.source.node.apply.CommitWaiters;
 import io.docfed.source.node.apply.LargeCommitLock;
@@ -25,17 +27,19 @@ import org.slf4j.LoggerFactory;
 public final class NodeState {
   private static final Logger LOG = LoggerFactory.getLogger(NodeState.class);
 
-  public record StateAndReason(State state, String reason) {}
+  public record StateAndReason(State state, StatusReason reason) {}
 
   /** What the {@link ProgressMonitor} has found. Reads that need no new commit are unaffected. */
   public enum Progress {
-    NORMAL(""),
-    LAGGING("it is seconds behind another replica"),
-    STALLED("its disk has not completed a write for several seconds, or its database has not");
+    NORMAL(StatusReason.NONE),
+    LAGGING(Code.LAGGING.withMessage("it is seconds behind another replica")),
+    STALLED(
+        Code.STALLED.withMessage(
+            "its disk has not completed a write for several seconds, or its database has not"));
 
-    private final String reason;
+    private final StatusReason reason;
 
-    Progress(String reason) {
+    Progress(StatusReason reason) {
       this.reason = reason;
     }
   }
@@ -47,18 +51,19 @@ public final class NodeState {
   private final String nodeName;
   private final CommitWaiters waiters = new CommitWaiters(this);
   private volatile StateAndReason current =
-      new StateAndReason(State.RECOVERING, "it has not reached the commit log yet");
+      new StateAndReason(
+          State.RECOVERING, Code.STARTING.withMessage("it has not reached the commit log yet"));
 
   /** The state to report once the node has caught up. It does not decide what the node answers. */
   private volatile StateAndReason activation =
-      new StateAndReason(State.RECOVERING, "it is activating its views");
+      new StateAndReason(State.RECOVERING, Code.STARTING.withMessage("it is activating its views"));
 
   private volatile @Nullable Visibility visibility;
   private volatile IdConflicts idConflicts = IdConflicts.NONE;
   private volatile @Nullable Backlog backlog;
   private volatile @Nullable PendingCommits pendingCommits;
   private volatile long appliedCommit;
-  
+
   private volatile boolean applying;
   private volatile Progress progress = Progress.NORMAL;
 
@@ -72,12 +77,12 @@ public final class NodeState {
     if (observed.state() == State.READY && observedProgress != Progress.NORMAL) {
       return new StateAndReason(State.RECOVERING, observedProgress.reason);
     }
-    return observed.state() == State.READY && !activation.reason().isEmpty()
+    return observed.state() == State.READY && activation.reason().code() != Code.NONE
         ? activation
         : observed;
   }
 
-  public synchronized void reportActivation(State state, String reason) {
+  public synchronized void reportActivation(State state, StatusReason reason) {
     StateAndReason next = new StateAndReason(state, reason);
     if (!next.equals(activation)) {
       activation = next;
@@ -134,7 +139,7 @@ public final class NodeState {
   }
 
   /** Changes the state, unless the node has stopped. */
-  public synchronized void enter(State state, String reason) {
+  public synchronized void enter(State state, StatusReason reason) {
     StateAndReason next = new StateAndReason(state, reason);
     if (!isStopped() && !next.equals(current)) {
       current = next;
@@ -148,7 +153,9 @@ public final class NodeState {
       LOG.error("Node {} stops answering because its store failed", nodeName, cause);
       enter(
           State.FAILED,
-          "its store failed, so repair or empty its disk and restart it: " + cause.getMessage());
+          Code.STORE_FAILED.withMessage(
+              "its store failed, so repair or empty its disk and restart it: "
+                  + cause.getMessage()));
       failure.complete(new IOException("node " + describe(current), cause));
     }
   }
@@ -197,7 +204,7 @@ public final class NodeState {
     return nodeName
         + " is "
         + state
-        + (observed.reason().isEmpty() ? "" : ": " + observed.reason());
+        + (observed.reason().code() == Code.NONE ? "" : ": " + observed.reason().message());
   }
 
   public long getAppliedCommit() {

@@ -7,7 +7,6 @@ import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.wire.IdConflict;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -58,7 +57,7 @@ public record IdConflicts(Map<String, IdList> idsByHolder) {
     int otherCount = listIds().size() - 1;
     return "%s%s %s, which %s%s"
         .formatted(
-            SourceNodeStatus.ID_CONFLICT_PREFIX,
+            "it has rows with ",
             identityName,
             first.getValue().getFirst(),
             first.getKey(),

@@ -150,9 +150,8 @@ public final class SubqueryService implements AutoCloseable {
     }
     long requiredCommit = state.resolveRequiredCommit(subquery, header.lastCommit());
     visibility.checkReadable(subquery);
-    if (!(subquery instanceof Subquery.Statistics)) {
-      
-    }
+    if (!(subquery instanceof Subquery.Statistics)) {}
+
     scheduleSubquery(call, header.withLastCommit(requiredCommit), subquery, state.getIdConflicts());
   }
 

@@ -53,7 +53,8 @@ final class ChangeSpool implements Closeable {
       DataOutputStream output = outputsByPartition.get(partition);
       if (output == null) {
         output =
-            new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(getFile(partition))));
+            new DataOutputStream(
+                new BufferedOutputStream(Files.newOutputStream(getFile(partition))));
         outputsByPartition.put(partition, output);
       }
       output.writeInt(encoded.size());
@@ -78,7 +79,8 @@ final class ChangeSpool implements Closeable {
         byte[] encoded = new byte[input.readInt()];
         input.readFully(encoded);
         entriesById
-            .computeIfAbsent(DocumentCommit.read(new ByteReader(encoded)).id(), _ -> new ArrayList<>())
+            .computeIfAbsent(
+                DocumentCommit.read(new ByteReader(encoded)).id(), _ -> new ArrayList<>())
             .add(encoded);
       }
     }

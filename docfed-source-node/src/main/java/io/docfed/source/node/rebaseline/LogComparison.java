@@ -161,7 +161,7 @@ final class LogComparison {
       throws IOException {
     Map<DocumentId, LoggedDocument> documentsById = new LinkedHashMap<>();
     for (DocumentId id : ids) {
-      LoggedDocument document = new LoggedDocument( shard.source());
+      LoggedDocument document = new LoggedDocument(shard.source());
       for (byte[] encoded : requireNonNull(entriesById.get(id))) {
         ChangeSpool.Entry entry = ChangeSpool.Entry.decode(encoded);
         document.addChange(entry.commitNumber(), entry.change());
@@ -199,8 +199,8 @@ final class LogComparison {
                         && imported.idBounds().contains(write.id()));
   }
 
-  private void reportDocument(DocumentId id, LoggedDocument document, List<RowDifference> differences)
-      throws IOException {
+  private void reportDocument(
+      DocumentId id, LoggedDocument document, List<RowDifference> differences) throws IOException {
     SortedMap<Long, List<RowDifference>> rowsByCommit = new TreeMap<>();
     for (RowDifference difference : differences) {
       for (long number : difference.commitNumbers()) {

@@ -45,13 +45,13 @@ final class LoggedDocument {
   }
 
   private final Source source;
-  
+
   private final Map<RowKey, LoggedRow> rowsByKey = new TreeMap<>();
   private long lastCommitNumber;
   private boolean hasStoredItems;
 
   LoggedDocument(Source source) {
-    
+
     this.source = source;
   }
 
@@ -60,7 +60,8 @@ final class LoggedDocument {
     lastCommitNumber = commitNumber;
     for (RowChange row : change.rows()) {
       FragmentView view =
-          Iterables.find(source.views(), own -> own.fragment().index() == row.fragmentIndex(), null);
+          Iterables.find(
+              source.views(), own -> own.fragment().index() == row.fragmentIndex(), null);
       if (view == null) {
         // The collection has been dropped since.
         continue;

@@ -67,7 +67,8 @@ public record MappingReplacement(Federation federation, Source source, CommitLog
       }
       // The fence keeps the amendments that the earlier mapping accepted from committing.
       byte[] fence = Longs.toByteArray(log.commitFence(deadline));
-      SourceDefinition replaced = entry.definition().withOptions(getDefinition().getMappingOptions());
+      SourceDefinition replaced =
+          entry.definition().withOptions(getDefinition().getMappingOptions());
       DefinitionRegistry.replaceEntry(
           log,
           metadata,

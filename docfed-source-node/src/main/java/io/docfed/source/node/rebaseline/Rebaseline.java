@@ -93,7 +93,8 @@ public final class Rebaseline {
   public RebaselineReport compare(RequestSink requestSink) throws IOException {
     long lostCommit = findLostCommit();
     try (Store store = provider.openReadOnly(schema, shard)) {
-      return new LogComparison(federation, shard, log, store, lostCommit, requestSink).createReport();
+      return new LogComparison(federation, shard, log, store, lostCommit, requestSink)
+          .createReport();
     }
   }
 
@@ -116,7 +117,8 @@ public final class Rebaseline {
       throws IOException {
     long lostCommit = findLostCommit();
     try (ShardStorage storage = new ShardStorage(schema, shard, directory)) {
-      provider.resetSideState(schema, shard, Map.of(LOST_COMMIT_KEY, Longs.toByteArray(lostCommit)));
+      provider.resetSideState(
+          schema, shard, Map.of(LOST_COMMIT_KEY, Longs.toByteArray(lostCommit)));
       storage.deleteStore();
       storage.reopen();
       Store store = storage.call(data -> data.store);
@@ -144,7 +146,7 @@ public final class Rebaseline {
             ValueChecksum.computeForRows(store, shard.source().views(), deadline),
             SourceViews.of(shard.source()).encode(),
             report.missingWrites());
-    
+
     Snapshot snapshot = log.readSnapshot(deadline);
     if (snapshot.getLastCommit(shard) != report.lastCommit()) {
       throw new DocfedException(

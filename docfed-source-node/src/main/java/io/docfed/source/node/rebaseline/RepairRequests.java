@@ -49,7 +49,12 @@ final class RepairRequests {
   /** The number of the document's last amendment if that is a drop, else 0, or -1 before any. */
   private long finalDropNumber = -1;
 
-  RepairRequests(Federation federation, Shard shard, DocumentId id, LoggedDocument document, List<RowDifference> differences) {
+  RepairRequests(
+      Federation federation,
+      Shard shard,
+      DocumentId id,
+      LoggedDocument document,
+      List<RowDifference> differences) {
     this.document = document;
     this.federation = federation;
     this.shard = shard;
@@ -65,7 +70,8 @@ final class RepairRequests {
   /** Adds one of the document's amendments, which must come newest first. */
   void addEarlierAmendment(Commit.Amendment amendment) {
     if (finalDropNumber < 0) {
-      finalDropNumber = amendment.info().kind() == AmendmentInfo.Kind.DROP ? amendment.getNumber() : 0;
+      finalDropNumber =
+          amendment.info().kind() == AmendmentInfo.Kind.DROP ? amendment.getNumber() : 0;
     }
     for (ShardChange part : amendment.changes()) {
       if (part.shardName().equals(shard.getName())) {
@@ -91,7 +97,9 @@ final class RepairRequests {
     RowDifference header =
         differences.stream().filter(row -> row.fragment().isHeader()).findFirst().orElse(null);
     RowDifference.Kind rootKind =
-        header != null && roots.contains(shard.source()) ? header.kind() : RowDifference.Kind.CHANGED;
+        header != null && roots.contains(shard.source())
+            ? header.kind()
+            : RowDifference.Kind.CHANGED;
     if (rootKind == RowDifference.Kind.UNDELETED) {
       boolean hasMoved =
           streamOtherShards()
@@ -150,7 +158,8 @@ final class RepairRequests {
                             putValues(
                                 create,
                                 row,
-                                LoggedDocument.listComparedFields(other.source().getView(header)))));
+                                LoggedDocument.listComparedFields(
+                                    other.source().getView(header)))));
   }
 
   private Stream<Shard> streamOtherShards() {

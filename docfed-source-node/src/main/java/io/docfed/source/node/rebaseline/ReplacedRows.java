@@ -83,20 +83,17 @@ public final class ReplacedRows {
         : null;
   }
 
-  /**
-   * Returns whether the shard's rows were to be replaced after reachableCommit, which is the last
-   * commit that the store has applied or can advance to, and no baseline has done that.
-   */
-  public boolean isBaselineMissing(long reachableCommit, long lastCommit) {
+  /** Returns the commit above appliedCommit after which the shard needs a baseline, or 0. */
+  public long findReplacementFence(long appliedCommit, long lastCommit) {
     if (!StoredMapping.hasManagedDatabase(shard)) {
-      return false;
+      return 0;
     }
     Map<String, byte[]> metadata = log.readMetadata(lifetime);
     long fence =
         Math.max(
             MappingReplacement.findFence(shard.source(), metadata),
             ForcedAdoptions.findLastFence(shard, metadata));
-    return reachableCommit < fence && !wasUnattached(fence, lastCommit, metadata);
+    return appliedCommit < fence && !wasUnattached(fence, lastCommit, metadata) ? fence : 0;
   }
 
   /** No query has seen the rows of a shard before its attachment. */
@@ -110,14 +107,20 @@ public final class ReplacedRows {
     return first == null || first.getNumber() > fence;
   }
 
-  /** Advances the store to the baseline, or returns false if it has other rows. */
-  public boolean tryAdvanceTo(Commit.Baseline baseline) {
+  /**
+   * Advances the store to the baseline, or returns false if it has other rows.
+   *
+   * @param scanListener runs before a scan of all rows
+   */
+  public boolean tryAdvanceTo(Commit.Baseline baseline, Runnable scanListener) {
     return storage.call(
         data -> {
           Mismatch candidate = new Mismatch(data, baseline.getNumber());
-          if (candidate.equals(mismatch)
-              || data.versions.getPartialCommit() != 0
-              || !hasRows(data.store, baseline)) {
+          if (candidate.equals(mismatch) || data.versions.getPartialCommit() != 0) {
+            return false;
+          }
+          scanListener.run();
+          if (!hasRows(data.store, baseline)) {
             mismatch = candidate;
             return false;
           }
@@ -142,7 +145,7 @@ public final class ReplacedRows {
     long forcedFence = ForcedAdoptions.findFence(shard, baseline);
     long version = forcedFence != 0 ? forcedFence : baseline.getNumber();
     storage.recordMapping(log.readMetadata(lifetime));
-    expireSnapshots(data, Math.max(baseline.getNumber(), raiseFloorOnce(version)));
+    expireSnapshots(data, baseline.getNumber(), version);
     versions.raiseVersions(data, version, lifetime);
     data.versions.apply(
         baseline.getNumber(),
@@ -152,24 +155,11 @@ public final class ReplacedRows {
     data.store.sync();
   }
 
-  /**
-   * Returns whether a release of format 2 has forced the shard's rows. It raised the floor after
-   * its commit, and kept the expiry of the snapshots in memory, so this repeats both.
-   */
-  public boolean completeForcedAdoption() {
-    long fence =
-        StoredMapping.hasManagedDatabase(shard)
-            ? ForcedAdoptions.findLastFence(shard, log.readMetadata(lifetime))
-            : 0;
-    if (fence != 0) {
-      storage.run(data -> expireSnapshots(data, Math.max(fence, raiseFloorOnce(fence))));
-    }
-    return fence != 0;
-  }
-
-  private static void expireSnapshots(ShardData data, long oldestSnapshot) {
-    if (data.versions.getOldestSnapshot() < oldestSnapshot) {
-      data.versions.applyWithoutCommit(List.of(), oldestSnapshot);
+  /** Also expires those in which a mediator would still report a version up to replacedVersion. */
+  public void expireSnapshots(ShardData data, long oldestSnapshot, long replacedVersion) {
+    long oldest = Math.max(oldestSnapshot, raiseFloorOnce(replacedVersion));
+    if (data.versions.getOldestSnapshot() < oldest) {
+      data.versions.applyWithoutCommit(List.of(), oldest);
     }
   }
 

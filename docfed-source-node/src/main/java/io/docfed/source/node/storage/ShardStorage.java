@@ -115,11 +115,11 @@ public final class ShardStorage implements AutoCloseable {
 
   /** Writes the {@link StoredMapping}, given the commit log's current metadata. */
   public void recordMapping(Map<String, byte[]> metadata) {
-    
+
     DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(shard.source(), metadata);
     // Until a managed definition is recorded, the operator can correct the mapping.
     if (entry != null && !entry.definition().source().readOnly()) {
-      
+
       run(current -> StoredMapping.write(current, schema, shard));
     }
   }

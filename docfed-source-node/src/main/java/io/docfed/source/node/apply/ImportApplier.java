@@ -1,0 +1,97 @@
+package io.docfed.source.node.apply;
+
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Shard;
+import io.docfed.source.client.StatusReason;
+import io.docfed.source.client.StatusReason.Code;
+import io.docfed.source.node.lifecycle.ReplicaContext;
+import io.docfed.source.node.storage.ShardData;
+import io.docfed.source.wire.GeneratedImport;
+import io.docfed.source.wire.ImportDigest;
+import io.docfed.source.wire.LoggedImport;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Attaches committed imports, and stages those again that the log can supply. For one thread. */
+final class ImportApplier {
+  private static final Logger LOG = LoggerFactory.getLogger(ImportApplier.class);
+
+  private final Shard shard;
+  private final CommitLog log;
+  private final Deadline lifetime;
+  private final boolean canCopyFiles;
+  private final Consumer<StatusReason> stagingListener;
+  private final Set<String> irreproducibleImportIds = new HashSet<>();
+  private final Set<String> copyAttemptedImportIds = new HashSet<>();
+
+  /** The listener runs before a staging begins, which takes too long for queries to wait. */
+  ImportApplier(
+      ReplicaContext context, boolean canCopyFiles, Consumer<StatusReason> stagingListener) {
+    shard = context.shard();
+    log = context.log();
+    lifetime = context.lifetime();
+    this.canCopyFiles = canCopyFiles;
+    this.stagingListener = stagingListener;
+  }
+
+  /** Returns false if only a replica's copy has the import's documents. */
+  boolean tryApplyImport(ShardData data, Commit.Import committed) {
+    byte[] manifest = committed.manifestsByShard().get(shard.getName());
+    LoggedImport loggedImport = manifest == null ? null : LoggedImport.tryDecode(manifest);
+    if (loggedImport != null) {
+      stageLoggedImport(data, committed.importId(), loggedImport);
+    } else if (manifest != null && manifest.length > 0) {
+      stageGeneratedImport(data, committed.importId(), GeneratedImport.decode(manifest));
+    }
+    return data.imports.tryAttach(committed.importId(), committed.position());
+  }
+
+  private void stageLoggedImport(ShardData data, String importId, LoggedImport loggedImport) {
+    if (data.imports.findFinished(importId) == null) {
+      stagingListener.accept(
+          Code.COPYING.withMessage("it is loading import " + importId + " from the commit log"));
+      data.imports.discard(importId);
+      loggedImport.readLoad(log, importId, shard.getName(), lifetime, data.imports::addChunk);
+      data.imports.finish(importId, loggedImport.documentCount());
+    }
+  }
+
+  /**
+   * Leaves the import staged only if this node holds, or can compute, the original documents. A
+   * copy of files is tried once before that.
+   */
+  private void stageGeneratedImport(
+      ShardData data, String importId, GeneratedImport generatedImport) {
+    ImportDigest staged = data.imports.findFinished(importId);
+    if (irreproducibleImportIds.contains(importId)
+        || (staged != null && generatedImport.matches(staged))) {
+      return;
+    }
+    data.imports.discard(importId);
+    if (canCopyFiles && copyAttemptedImportIds.add(importId)) {
+      return;
+    }
+    stagingListener.accept(
+        Code.COPYING.withMessage("it is generating import " + importId + " again"));
+    ImportDigest digest =
+        data.imports.generate(
+            importId, generatedImport, log.readMetadata(lifetime), _ -> lifetime.check());
+    if (generatedImport.matches(digest)) {
+      data.imports.finish(importId, digest.documentCount());
+    } else {
+      LOG.warn(
+          "Generator {} no longer computes the documents of import {}: the checksum is {}, expected {}",
+          generatedImport.generatorName(),
+          importId,
+          digest.checksum(),
+          generatedImport.checksum());
+      data.imports.discard(importId);
+      irreproducibleImportIds.add(importId);
+    }
+  }
+}
