@@ -16,8 +16,8 @@ import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.ReadOptions;
-import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.source.store.StoreReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -50,7 +50,7 @@ final class IdComparison implements AutoCloseable {
   }
 
   private final Federation federation;
-  private final List<Store> stores = new ArrayList<>();
+  private final List<StoreReader> stores = new ArrayList<>();
   private final List<Iterator<IdLocation>> holdings = new ArrayList<>();
 
   /** The key has the involved shards: one if the ids belong to another shard of its source. */
@@ -74,7 +74,7 @@ final class IdComparison implements AutoCloseable {
     if (!shard.source().readOnly() && provider.isDatabaseEmpty(federation.getSchema(), shard)) {
       return;
     }
-    Store store = provider.openReadOnly(federation.getSchema(), shard);
+    StoreReader store = provider.openReadOnly(federation.getSchema(), shard);
     stores.add(store);
     for (FragmentView view : shard.source().views()) {
       holdings.add(
@@ -84,7 +84,7 @@ final class IdComparison implements AutoCloseable {
     }
   }
 
-  private static Iterator<DocumentId> listIds(Store store, Fragment fragment) {
+  private static Iterator<DocumentId> listIds(StoreReader store, Fragment fragment) {
     Function<IdRange, IdList> readPage =
         range ->
             store
@@ -157,6 +157,6 @@ final class IdComparison implements AutoCloseable {
 
   @Override
   public void close() {
-    stores.forEach(Store::close);
+    stores.forEach(StoreReader::close);
   }
 }

@@ -8,7 +8,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.source.store.HeapBudget;
-import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -36,7 +36,7 @@ final class History {
 
   private static final int MAX_EXPIRED_PER_WRITE = 4096;
 
-  private final Store store;
+  private final StoreWriter store;
   private final boolean durable;
   private final Deque<Revision> revisions = new ArrayDeque<>();
   private final Deque<Revision> residentRevisions = new ArrayDeque<>();
@@ -47,7 +47,7 @@ final class History {
   private volatile long oldestSnapshot;
   private volatile int revisionCount;
 
-  History(Store store, boolean durable) {
+  History(StoreWriter store, boolean durable) {
     this.store = store;
     this.durable = durable;
     if (durable) {

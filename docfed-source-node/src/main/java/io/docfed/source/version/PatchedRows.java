@@ -12,7 +12,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import io.docfed.source.store.ReadOptions;
-import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -45,7 +45,7 @@ final class PatchedRows extends AbstractIterator<Row> {
   /** The row is null if it was absent or did not match the atom. */
   private record BeforeImage(int revisionIndex, @Nullable Row row, long byteCount) {}
 
-  private final Store store;
+  private final StoreReader store;
   private final ChangedDocuments changed;
   private final ReadOptions options;
   private final DocumentId id;
@@ -60,7 +60,7 @@ final class PatchedRows extends AbstractIterator<Row> {
   private boolean finished;
 
   PatchedRows(
-      Store store,
+      StoreReader store,
       ChangedDocuments changed,
       ReadOptions options,
       DocumentId id,

@@ -20,7 +20,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.source.store.ReadOptions;
-import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreReader;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -39,11 +39,11 @@ final class SnapshotRead {
   private static final int COUNT_PAGE_SIZE = 1 << 16;
 
   private final Source source;
-  private final Store store;
+  private final StoreReader store;
   private final ChangedDocuments changed;
   private final ReadOptions options;
 
-  SnapshotRead(Source source, Store store, ChangedDocuments changed, ReadOptions options) {
+  SnapshotRead(Source source, StoreReader store, ChangedDocuments changed, ReadOptions options) {
     this.source = source;
     this.store = store;
     this.changed = changed;

@@ -18,7 +18,7 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.ReadOptions;
-import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ record RowComparison(Deadline deadline) {
   private static final int PAGE_SIZE = 4096;
   private static final int MAX_FETCH_BYTES = 4 << 20;
 
-  boolean hasSameRows(Store before, Store after, FragmentView view) {
+  boolean hasSameRows(StoreReader before, StoreReader after, FragmentView view) {
     RowProjection projection =
         new RowProjection(
             new Atom(view.fragment(), view.selection()),
@@ -61,7 +61,8 @@ record RowComparison(Deadline deadline) {
   }
 
   /** Repeats the comparison while an amendment changes the document between the reads. */
-  private boolean isDifferent(Store before, Store after, RowProjection projection, DocumentId id) {
+  private boolean isDifferent(
+      StoreReader before, StoreReader after, RowProjection projection, DocumentId id) {
     Map<DocumentId, HashCode> expected = hashRows(before, projection, IdList.of(id));
     while (!expected.equals(hashRows(after, projection, IdList.of(id)))) {
       Map<DocumentId, HashCode> current = hashRows(before, projection, IdList.of(id));
@@ -74,7 +75,8 @@ record RowComparison(Deadline deadline) {
   }
 
   /** Returns a hash for each of the documents that has rows. */
-  private Map<DocumentId, HashCode> hashRows(Store store, RowProjection projection, IdList ids) {
+  private Map<DocumentId, HashCode> hashRows(
+      StoreReader store, RowProjection projection, IdList ids) {
     Map<DocumentId, HashCode> hashes = new HashMap<>();
     FetchResult page = fetchRows(store, projection, ids, null);
     for (int index = 0; index < page.getIds().size(); index++) {
@@ -100,7 +102,7 @@ record RowComparison(Deadline deadline) {
   }
 
   private FetchResult fetchRows(
-      Store store, RowProjection projection, IdList ids, @Nullable Object afterKey) {
+      StoreReader store, RowProjection projection, IdList ids, @Nullable Object afterKey) {
     return store.fetch(
         new Subquery.Fetch(ids, List.of(projection), afterKey, MAX_FETCH_BYTES),
         ReadOptions.createLatest(deadline));

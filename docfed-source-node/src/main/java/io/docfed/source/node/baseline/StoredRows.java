@@ -9,7 +9,7 @@ import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.ReadOptions;
-import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreReader;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class StoredRows {
   private static final int MAX_FETCH_BYTES = 1 << 20;
 
-  private final Store store;
+  private final StoreReader store;
   private final RowProjection projection;
   private final ReadOptions options;
 
-  public StoredRows(Store store, RowProjection projection, Deadline deadline) {
+  public StoredRows(StoreReader store, RowProjection projection, Deadline deadline) {
     this.store = store;
     this.projection = projection;
     options = ReadOptions.createLatest(deadline);

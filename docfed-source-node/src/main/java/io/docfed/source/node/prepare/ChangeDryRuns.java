@@ -9,7 +9,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
-import io.docfed.source.store.Store;
+import io.docfed.source.store.ConstraintValidator;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,14 +46,14 @@ public final class ChangeDryRuns {
   private record Undecided(
       long snapshot, List<DocumentChange> changes, long repeatNanos, long decidingCommit) {}
 
-  private final Store store;
+  private final ConstraintValidator store;
 
   /** At most one attempt for a document can commit, so its newest of each size stands for all. */
   private final Map<Key, Undecided> undecidedById = new LinkedHashMap<>();
 
   private final Multiset<DocumentId> leasedIds = ConcurrentHashMultiset.create();
 
-  public ChangeDryRuns(Store store) {
+  public ChangeDryRuns(ConstraintValidator store) {
     this.store = store;
   }
 

@@ -24,7 +24,7 @@ import io.docfed.model.value.Row;
 import io.docfed.source.node.apply.ShardCommits;
 import io.docfed.source.node.baseline.StoredRows;
 import io.docfed.source.store.BulkLoad;
-import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreReader;
 import io.docfed.source.wire.DocumentDecoder;
 import io.docfed.source.wire.LoggedImport;
 import java.io.IOException;
@@ -49,7 +49,7 @@ final class LogComparison {
   private final Federation federation;
   private final Shard shard;
   private final CommitLog log;
-  private final Store store;
+  private final StoreReader store;
   private final long lostCommit;
   private final Rebaseline.RequestSink requestSink;
   private final Deadline deadline = Deadline.createUnlimited();
@@ -69,7 +69,7 @@ final class LogComparison {
       Federation federation,
       Shard shard,
       CommitLog log,
-      Store store,
+      StoreReader store,
       long lostCommit,
       Rebaseline.RequestSink requestSink) {
     this.federation = federation;

@@ -1,0 +1,66 @@
+package io.docfed.source.store;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.Deadline;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
+import java.util.List;
+
+/**
+ * Tries changes before they commit, because a store must apply every committed one. The defaults
+ * are those of a store without constraints.
+ */
+public interface ConstraintValidator {
+  /**
+   * Throws INVALID_REQUEST if the store could not apply the changes in order, each in a transaction
+   * of its own. Writes nothing.
+   *
+   * @return the values that the changes need in constraints that span documents. The wrapper
+   *     refuses them to other rows until the changes have committed or expired
+   */
+  @CanIgnoreReturnValue
+  default List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
+    return List.of();
+  }
+
+  /**
+   * Throws INVALID_REQUEST if the store could not attach the import's finished loads, beside its
+   * rows, the reserved values and any other staged import. From the end of those loads on, {@link
+   * #checkChanges} must refuse a change that conflicts with them.
+   *
+   * @return whether the import can conflict with changes to other documents. A majority of the
+   *     replicas must then check it
+   */
+  @CanIgnoreReturnValue
+  default boolean checkImport(String importId, List<ConstraintValue> reservedValues) {
+    return false;
+  }
+
+  /** Returns which other changes the wrapper must include in a {@link #checkChanges}. */
+  default ChangeDependence getChangeDependence() {
+    return ChangeDependence.VALUES;
+  }
+
+  /**
+   * Returns a number that changes with the constraints and triggers that {@link #checkChanges}
+   * tries.
+   */
+  default long readRuleVersion() {
+    return 0;
+  }
+
+  /** Returns the current rules by which {@link #checkChanges} can relate one field to another. */
+  default List<WriteRule> listWriteRules(Deadline deadline) {
+    return List.of();
+  }
+
+  /**
+   * Returns the unmapped data that the change would delete or update, and writes nothing. Of a
+   * deleted row, the change needs only the key. It may hold {@link
+   * io.docfed.model.change.RowChange#deleteAll}.
+   */
+  default List<UnmappedData> listAffectedData(DocumentChange change, Deadline deadline) {
+    return List.of();
+  }
+}
