@@ -72,6 +72,21 @@ class ClientCommandsTest {
   }
 
   @Test
+  void amendWithPreviewSendsNoAmendment() throws IOException {
+    responses.add(COMMITTED);
+    List<String> paths = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/v1/",
+        exchange -> {
+          paths.add(exchange.getRequestURI().getPath());
+          sendResponse(exchange);
+        });
+
+    assertThat(runCommand("amend", "--preview", "{}")).isZero();
+    assertThat(paths).containsExactly("/v1/amendment-previews");
+  }
+
+  @Test
   void amendFailsAtOnceOnARefusal() throws IOException {
     responses.add(REFUSED);
 

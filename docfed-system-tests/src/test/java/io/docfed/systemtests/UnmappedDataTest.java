@@ -103,11 +103,16 @@ class UnmappedDataTest {
   }
 
   private void createDatabase(ObjectNode config, String name, String sql) throws Exception {
+    createDatabase(config, name, name, sql);
+  }
+
+  private void createDatabase(ObjectNode config, String sourceName, String name, String sql)
+      throws Exception {
     LocalPostgres server = postgres.getServer();
     server.execute("postgres", "CREATE DATABASE " + name);
     server.execute(name, sql);
     config
-        .withObject("/sources/" + name + "/store")
+        .withObject("/sources/" + sourceName + "/store")
         .put("type", "postgresql")
         .set("options", Json.MAPPER.valueToTree(server.getStoreOptions(name)));
   }
@@ -191,6 +196,31 @@ class UnmappedDataTest {
   }
 
   @Test
+  void moveNeedsTheAnswerOfEveryReplica() throws Exception {
+    ObjectNode config = parseYaml(FEDERATION);
+    config.withObject("/sources/north").put("replicas", 2);
+    ObjectNode otherConfig = config.deepCopy();
+    String tables = ORDER_TABLES + "INSERT INTO orders VALUES (1, 'N', 'open'), (2, 'N', 'open');";
+    createDatabase(config, "north", "first", tables);
+    createDatabase(otherConfig, "north", "second", tables + "INSERT INTO attachments VALUES (1, 1)");
+    try (LocalFederation replicated = LocalFederation.startWithoutSources(config)) {
+      replicated.restartNodes(config, "south-s0-r0", "low-s0-r0", "high-s0-r0", "north-s0-r0");
+      replicated.restartNodes(otherConfig, "north-s0-r1");
+      ApiClient officer = replicated.getClient(0);
+      officer.waitUntilSourcesAreReachable();
+      assertThat(sendAmendment(officer, 1, MOVE).requireError(400, "INVALID_REQUEST"))
+          .contains("rows of attachments");
+      assertThat(listAffectedData(officer, 1, "{drop: true}"))
+          .containsExactly("north attachments null delete 1", "north totals null update 1");
+
+      replicated.stopNode("north-s0-r1");
+      sendAmendment(officer, 1, MOVE).requireError(503, "SOURCE_UNREACHABLE");
+      assertThat(listAffectedData(officer, 2, "{drop: true}"))
+          .containsExactly("north totals null update 1");
+    }
+  }
+
+  @Test
   void protectsUnmappedPropertiesOfMongoDb(@TempDir Path directory) throws Exception {
     assumeTrue(MongoDatabases.isInstalled(), "mongod is not installed");
     ObjectNode config = parseYaml(FEDERATION);
@@ -253,6 +283,8 @@ class UnmappedDataTest {
   }
 
   private String queryNorth(String sql) throws Exception {
+    // The node applies a commit after its acknowledgement, and before it answers a query.
+    client.sendQuery("SELECT count(*) FROM orders WHERE region = 'N'").requireSuccess();
     try (Connection connection = postgres.getServer().connect("north")) {
       return Sql.of(sql).queryStrings(connection).getFirst();
     }
