@@ -1,15 +1,17 @@
-# An import delays the documents between its ids
+# An import delayed the documents between its ids
 
-`known/import-delays-ids-within-its-bounds`. **Open.** It is what remains of [the pause of all amendments](import-pauses-postgresql-amendments.md).
+It is what remained of [the pause of all amendments](import-pauses-postgresql-amendments.md). **Open remainder:** `known/import-delays-searches`.
 
 **Found by** a model tester of the known defects.
 
-**How it shows.** While a PostgreSQL source attaches a large import, a query or an amendment of an older document waits for seconds if its id lies between the import's smallest and largest. So does any amendment that involves a trigger or a constraint value, and on MongoDB any amendment. No answer is wrong.
+**How it showed.** While a PostgreSQL source attached a large import, a query or an amendment of an older document waited for seconds if its id lay between the import's smallest and largest. No answer was wrong.
 
-**Cause.** A node knows only the bounds of a pending import. A trial of a constraint needs the state after it.
+**Cause.** A node knew only the bounds of a pending import.
 
-**Attempt.** The fix of the pause released the amendments whose outcome provably does not depend on the import. Releasing the others on the strength of reservations alone was rejected: a wrongly accepted change stops the shard.
+**Fix.** Before the attachment, the node reads the staged ids into `PendingCommits`, up to a sixteenth of its heap. A lookup in the staged table for each request was rejected: that decision runs on the event loop, and the table has no index.
 
-**Proposed fix.** Look an id up in the staged load instead of comparing it with the bounds. A search would have to read the staged tables too.
+**Test.** `PendingCommitTest.documentsThatAnImportLacksDoNotWaitForIt`, which failed without the fix.
 
-**Test.** The script of this name in `docfed-system-tests/src/test/known-issues`, which is expected to fail.
+**Measured** with an import of 80,000 documents of 20 items, on four cores of a busy machine, alternately. The slowest amendment took 5.3, 4.2 and 5.0 s before, and 0.2, 0.1 and 0.1 s after. The slowest lookup took the same before, and 0.1, 0.1 and 0.2 s after.
+
+**Open.** A search that could return an imported document still waits, because it would have to read the staged tables too. So does any amendment that involves a trigger or a constraint value, and on MongoDB any amendment: a dry run of a constraint needs the state after the import. Releasing those on the strength of reservations alone was rejected, since a wrongly accepted change stops the shard.

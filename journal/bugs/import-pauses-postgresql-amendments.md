@@ -1,6 +1,6 @@
 # An import paused all amendments of a PostgreSQL source
 
-`known/import-pauses-postgresql-amendments`. **Open remainder:** [`known/import-delays-ids-within-its-bounds`](import-delays-ids-within-its-bounds.md).
+`known/import-pauses-postgresql-amendments`. **Remainder:** [`known/import-delays-ids-within-its-bounds`](import-delays-ids-within-its-bounds.md).
 
 **Found by** a model tester of the known defects.
 

@@ -1,5 +1,6 @@
 package io.docfed.source.node;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -155,6 +156,32 @@ class PendingCommitTest {
     assertThat(deadline.await(importedCount).result()).isEqualTo(1);
   }
 
+  @Test
+  void documentsThatAnImportLacksDoNotWaitForIt() throws Exception {
+    Deadline deadline = Deadline.after(READ_TIMEOUT);
+    commitBlockedImport(IdRange.closed(DocumentId.of(0), DocumentId.of(200)), deadline);
+    Snapshot snapshot = cluster.readSnapshot();
+    List<CompletableFuture<SourceClient.Response<Long>>> importedCounts =
+        Stream.of(
+                Selection.of().withRange(IdRange.atLeast(DocumentId.of(99))),
+                Selection.of().withIds(IdList.of(DocumentId.of(99), DocumentId.of(100))))
+            .map(selection -> cluster.send(new Subquery.Count(selection), deadline, false))
+            .toList();
+
+    for (Selection selection :
+        List.of(
+            Selection.of().withIds(IdList.of(ID, DocumentId.of(101))),
+            Selection.of().withRange(IdRange.below(DocumentId.of(100))))) {
+      assertReadIsExact(
+          new Subquery.Count(selection), new ExpectedState(snapshot, states.getLast().store()));
+    }
+    deadline.await(
+        cluster.sources.prepare(cluster.shard, List.of(drawChange(ID)), snapshot, deadline));
+
+    writePermits.release(1000);
+    assertThat(importedCounts).map(count -> deadline.await(count).result()).containsExactly(1L, 1L);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void preparesOtherDocumentsAfterTheirPendingChanges(boolean isImport) throws Exception {
@@ -245,6 +272,11 @@ class PendingCommitTest {
 
   private void commitBlockedImport(DocumentId importedId, Deadline deadline)
       throws InterruptedException {
+    commitBlockedImport(IdRange.closed(importedId, importedId), deadline);
+  }
+
+  private void commitBlockedImport(IdRange idBounds, Deadline deadline)
+      throws InterruptedException {
     ShardImport staging = cluster.sources.beginImport(cluster.shard, "large", deadline);
     try (BulkLoad load = staging.beginLoad()) {
       load.add(cluster.orders.drawDocument(100, 3));
@@ -256,7 +288,7 @@ class PendingCommitTest {
         "large",
         cluster.readSnapshot().number(),
         manifests,
-        IdRange.closed(importedId, importedId),
+        idBounds,
         _ -> false,
         deadline);
     awaitBlockedWrite();

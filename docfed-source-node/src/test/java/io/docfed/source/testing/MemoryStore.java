@@ -130,6 +130,12 @@ public final class MemoryStore implements ConcurrentDryRunStore {
   }
 
   @Override
+  public IdList listStagedIds(String importId, long maxBytes) {
+    return IdList.copyOf(
+        staged.getOrDefault(importId, List.of()).stream().map(Document::id).toList());
+  }
+
+  @Override
   public boolean acceptsIndependently(List<DocumentChange> changes, Deadline deadline) {
     try {
       return changeDependence != ChangeDependence.ARBITRARY && checkChanges(changes).isEmpty();

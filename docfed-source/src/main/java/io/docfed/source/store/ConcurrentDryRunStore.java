@@ -1,13 +1,15 @@
 package io.docfed.source.store;
 
+import org.jspecify.annotations.Nullable;
+import io.docfed.model.id.IdList;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
 import java.util.List;
 import java.util.Map;
 
 /**
- * A store that can prepare amendments during a long {@link #write} of other documents. Neither
- * method waits for that write.
+ * A store that can prepare amendments during a long {@link #write} of other documents. None of
+ * these methods waits for that write.
  */
 public interface ConcurrentDryRunStore extends Store {
   /**
@@ -16,6 +18,12 @@ public interface ConcurrentDryRunStore extends Store {
    * nothing.
    */
   boolean acceptsIndependently(List<DocumentChange> changes, Deadline deadline);
+
+  /**
+   * Returns the ids in the finished loads of an import, so that other documents need not wait for
+   * its attachment. Returns null if they would take more than maxBytes of the heap.
+   */
+  @Nullable IdList listStagedIds(String importId, long maxBytes);
 
   /** Adds journal records whose keys no running write has, and makes them durable. */
   void saveJournalRecords(Map<String, byte[]> puts);

@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import io.docfed.model.id.IdList;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -537,6 +538,15 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
             connection.rollback();
           }
         });
+  }
+
+  @Override
+  public @Nullable IdList listStagedIds(String importId, long maxBytes) {
+    return database
+        .call(
+            Deadline.createUnlimited(),
+            connection -> new StagedIdReader(settings, loads).readIds(connection, importId, maxBytes))
+        .orElse(null);
   }
 
   @Override

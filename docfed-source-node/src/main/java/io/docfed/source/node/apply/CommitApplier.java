@@ -51,7 +51,7 @@ public final class CommitApplier {
     emptyFields = new EmptyFields(shard, log, externalRows.commits());
     refusedCommits = new RefusedCommits(shard, log, state, storage);
     prefetcher = new LogPrefetcher(shard, log, state);
-    imports = new ImportApplier(context, canCopyFiles, this::stopAnswering);
+    imports = new ImportApplier(context, canCopyFiles, prefetcher, this::stopAnswering);
   }
 
   public LogPosition getPosition() {

@@ -26,16 +26,18 @@ final class ImportApplier {
   private final Deadline lifetime;
   private final boolean canCopyFiles;
   private final Consumer<StatusReason> stagingListener;
+  private final LogPrefetcher prefetcher;
   private final Set<String> irreproducibleImportIds = new HashSet<>();
   private final Set<String> copyAttemptedImportIds = new HashSet<>();
 
   /** The listener runs before a staging begins, which takes too long for queries to wait. */
   ImportApplier(
-      ReplicaContext context, boolean canCopyFiles, Consumer<StatusReason> stagingListener) {
+      ReplicaContext context, boolean canCopyFiles, LogPrefetcher prefetcher, Consumer<StatusReason> stagingListener) {
     shard = context.shard();
     log = context.log();
     lifetime = context.lifetime();
     this.canCopyFiles = canCopyFiles;
+    this.prefetcher = prefetcher;
     this.stagingListener = stagingListener;
   }
 
@@ -47,6 +49,9 @@ final class ImportApplier {
       stageLoggedImport(data, committed.importId(), loggedImport);
     } else if (manifest != null && manifest.length > 0) {
       stageGeneratedImport(data, committed.importId(), GeneratedImport.decode(manifest));
+    }
+    if (data.imports.findFinished(committed.importId()) != null) {
+      prefetcher.listImportedIds(data.store, committed);
     }
     return data.imports.tryAttach(committed.importId(), committed.position());
   }

@@ -1,5 +1,8 @@
 package io.docfed.source.node.apply;
 
+import io.docfed.source.store.ConcurrentDryRunStore;
+import io.docfed.source.store.Store;
+import io.docfed.model.id.IdList;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -23,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class LogPrefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(LogPrefetcher.class);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final long MAX_IMPORTED_ID_BYTES = Runtime.getRuntime().maxMemory() / 16;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Shard shard;
@@ -72,6 +76,17 @@ final class LogPrefetcher {
         LOG.debug("Cannot read the commits after {}: {}", position, e.getMessage());
         LockSupport.parkNanos(RETRY_NANOS);
       } finally {
+        state.signalPendingCommits();
+      }
+    }
+  }
+
+  /** Must be called with a completely staged import, before it is attached. */
+  void listImportedIds(Store store, Commit.Import commit) {
+    if (pending != null && store instanceof ConcurrentDryRunStore concurrentStore) {
+      IdList ids = concurrentStore.listStagedIds(commit.importId(), MAX_IMPORTED_ID_BYTES);
+      if (ids != null) {
+        pending.setImportedIds(commit.getNumber(), ids);
         state.signalPendingCommits();
       }
     }

@@ -1,5 +1,6 @@
 package io.docfed.source.node.apply;
 
+import io.docfed.model.id.IdList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -42,6 +43,10 @@ public final class PendingCommits implements AutoCloseable {
   private final Table<Long, DocumentId, PendingAmendment> amendmentsByNumber =
       HashBasedTable.create();
   private final Map<Long, Long> inlineBytesByNumber = new HashMap<>();
+
+  /** Has the import that is being attached. Of the others, only the bounds are known. */
+  private final Map<Long, IdList> importedIdsByNumber = new HashMap<>();
+
   private long inlineBytes;
   private long appliedCommit;
 
@@ -107,6 +112,11 @@ public final class PendingCommits implements AutoCloseable {
         .sum();
   }
 
+  /** Lets the other ids within the bounds of a pending import be read and prepared. */
+  synchronized void setImportedIds(long number, IdList ids) {
+    importedIdsByNumber.put(number, ids);
+  }
+
   public synchronized boolean reachesCommit(long number) {
     return !commits.isEmpty() && commits.getLast().getNumber() >= number;
   }
@@ -124,7 +134,10 @@ public final class PendingCommits implements AutoCloseable {
     }
     List<DocumentChange> changes = new ArrayList<>();
     for (Commit commit : commits) {
-      if (commit.changesUnlistedIds(range -> range.contains(id))) {
+      IdList importedIds = importedIdsByNumber.get(commit.getNumber());
+      if (importedIds == null
+          ? commit.changesUnlistedIds(range -> range.contains(id))
+          : importedIds.contains(id)) {
         return null;
       }
       for (Commit.Amendment amendment : commit.amendments()) {
@@ -149,6 +162,7 @@ public final class PendingCommits implements AutoCloseable {
   /** Removes the commits up to {@code number}, which the store has applied. */
   synchronized void removeApplied(long number) {
     appliedCommit = number;
+    importedIdsByNumber.keySet().removeIf(importNumber -> importNumber <= number);
     while (!commits.isEmpty() && commits.getFirst().getNumber() <= number) {
       long removedNumber = commits.removeFirst().getNumber();
       inlineBytes -= requireNonNull(inlineBytesByNumber.remove(removedNumber));
@@ -175,7 +189,10 @@ public final class PendingCommits implements AutoCloseable {
       if (commit.getNumber() > Math.min(snapshot, lastCommit)) {
         break;
       }
-      if (commit.changesUnlistedIds(ids::overlapsRange)) {
+      IdList importedIds = importedIdsByNumber.get(commit.getNumber());
+      if (importedIds == null
+          ? commit.changesUnlistedIds(ids::overlapsRange)
+          : ids.containsAnyId(importedIds)) {
         return null;
       }
       for (Commit.Amendment amendment : commit.amendments()) {

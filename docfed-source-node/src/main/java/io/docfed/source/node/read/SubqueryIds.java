@@ -33,6 +33,17 @@ public record SubqueryIds(List<Selection> selections) {
     return false;
   }
 
+  public boolean containsAnyId(IdList candidates) {
+    for (Selection selection : selections) {
+      IdList overlap = candidates.within(selection.range());
+      IdList ids = selection.ids();
+      if (!(ids == null ? overlap : ids.intersect(overlap)).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean overlapsRange(IdRange range) {
     for (Selection selection : selections) {
       IdRange overlap = selection.range().intersect(range);

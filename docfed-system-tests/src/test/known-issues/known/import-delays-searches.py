@@ -1,11 +1,8 @@
 # Depends on a race: the script compares times.
-"""During an import into a PostgreSQL source, a document between the imported ids must stay available.
+"""During an import into a PostgreSQL source, a search of that source must not wait for seconds.
 
 The control imports the same documents into a second PostgreSQL source.
 """
-
-import threading
-import time
 
 from harness import IS_CONTROL, run_test
 
@@ -42,28 +39,12 @@ def test_import(cluster):
         {"order_id": 2 + 2 * index, "total": 1, "parcels" if IS_CONTROL else "items": items}
         for index in range(DOCUMENT_COUNT)
     )
-    has_finished, amendments = threading.Event(), []
-
-    def send_amendments():
-        while not has_finished.wait(0.1):
-            start_time = time.monotonic()
-            status, _ = cluster.send_amendment(DOCUMENT_ID, upsert={"items": [{"number": 1, "label": str(start_time)}]})
-            amendments.append((time.monotonic() - start_time, status))
-
-    thread = threading.Thread(target=send_amendments, daemon=True)
-    thread.start()
     _, queries = cluster.measure_queries_during(
-        lambda: cluster.run_docfed("import", path), f"SELECT items FROM orders WHERE order_id = {DOCUMENT_ID}"
+        lambda: cluster.run_docfed("import", path), "SELECT order_id FROM items WHERE label = 'first'"
     )
-    has_finished.set()
-    thread.join()
-    return (
-        max(amendments + queries)[0] > MAX_DELAY_SECONDS,
-        "; ".join(
-            f"slowest {name}: {max(samples)[0]:.1f} s, statuses {sorted({status for _, status in samples})}"
-            for name, samples in (("amendment", amendments), ("query", queries))
-        ),
-    )
+    slowest_seconds = max(queries)[0]
+    statuses = sorted({status for _, status in queries})
+    return slowest_seconds > MAX_DELAY_SECONDS, f"slowest search: {slowest_seconds:.1f} s, statuses {statuses}"
 
 
 run_test(test_import)
