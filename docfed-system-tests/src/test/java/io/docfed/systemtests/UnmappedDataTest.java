@@ -202,7 +202,8 @@ class UnmappedDataTest {
     ObjectNode otherConfig = config.deepCopy();
     String tables = ORDER_TABLES + "INSERT INTO orders VALUES (1, 'N', 'open'), (2, 'N', 'open');";
     createDatabase(config, "north", "first", tables);
-    createDatabase(otherConfig, "north", "second", tables + "INSERT INTO attachments VALUES (1, 1)");
+    createDatabase(
+        otherConfig, "north", "second", tables + "INSERT INTO attachments VALUES (1, 1)");
     try (LocalFederation replicated = LocalFederation.startWithoutSources(config)) {
       replicated.restartNodes(config, "south-s0-r0", "low-s0-r0", "high-s0-r0", "north-s0-r0");
       replicated.restartNodes(otherConfig, "north-s0-r1");

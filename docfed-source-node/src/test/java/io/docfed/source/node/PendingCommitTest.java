@@ -1,6 +1,5 @@
 package io.docfed.source.node;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,6 +42,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -285,12 +285,7 @@ class PendingCommitTest {
     Map<String, byte[]> manifests = Map.of(cluster.shard.getName(), staging.finish());
     blockWrites();
     cluster.log.commitImport(
-        "large",
-        cluster.readSnapshot().number(),
-        manifests,
-        idBounds,
-        _ -> false,
-        deadline);
+        "large", cluster.readSnapshot().number(), manifests, idBounds, _ -> false, deadline);
     awaitBlockedWrite();
   }
 

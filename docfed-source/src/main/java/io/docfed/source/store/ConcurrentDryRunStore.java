@@ -1,11 +1,11 @@
 package io.docfed.source.store;
 
-import org.jspecify.annotations.Nullable;
-import io.docfed.model.id.IdList;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.id.IdList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store that can prepare amendments during a long {@link #write} of other documents. None of

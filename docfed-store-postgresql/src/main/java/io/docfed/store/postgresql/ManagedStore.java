@@ -1,6 +1,5 @@
 package io.docfed.store.postgresql;
 
-import io.docfed.model.id.IdList;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -10,6 +9,7 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Atom;
@@ -545,7 +545,8 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
     return database
         .call(
             Deadline.createUnlimited(),
-            connection -> new StagedIdReader(settings, loads).readIds(connection, importId, maxBytes))
+            connection ->
+                new StagedIdReader(settings, loads).readIds(connection, importId, maxBytes))
         .orElse(null);
   }
 

@@ -36,8 +36,11 @@ record StagedIdReader(PostgresSettings settings, StagedLoads loads) {
           while (rows.next()) {
             DocumentId id =
                 mapping.toGlobalId(
-                    isText ? new DocumentId.Text(rows.getString(1)) : DocumentId.of(rows.getLong(1)));
-            byteCount += BYTES_PER_ID + (isText ? BYTES_PER_STRING + 2L * id.toString().length() : 0);
+                    isText
+                        ? new DocumentId.Text(rows.getString(1))
+                        : DocumentId.of(rows.getLong(1)));
+            byteCount +=
+                BYTES_PER_ID + (isText ? BYTES_PER_STRING + 2L * id.toString().length() : 0);
             if (byteCount > maxBytes) {
               return Optional.empty();
             }

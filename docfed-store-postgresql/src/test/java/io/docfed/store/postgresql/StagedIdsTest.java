@@ -13,7 +13,10 @@ import org.junit.jupiter.api.Test;
 class StagedIdsTest extends ManagedFixture {
   @Test
   void listsTheGlobalIdsOfAllLoadsWithinTheLimit() {
-    try (Store store = source.openManaged("mapping: {orders: {identity: {name: id, offset: 1000}}, lines: {identity: {name: id, offset: 1000}}}", directory)) {
+    try (Store store =
+        source.openManaged(
+            "mapping: {orders: {identity: {name: id, offset: 1000}}, lines: {identity: {name: id, offset: 1000}}}",
+            directory)) {
       stage(store, "import", createImport(1007, "N", 10));
       stage(store, "import", createImport(1003, "N", 10));
       stage(store, "other", createImport(1005, "N", 10));

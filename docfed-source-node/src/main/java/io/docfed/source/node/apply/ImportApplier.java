@@ -32,7 +32,10 @@ final class ImportApplier {
 
   /** The listener runs before a staging begins, which takes too long for queries to wait. */
   ImportApplier(
-      ReplicaContext context, boolean canCopyFiles, LogPrefetcher prefetcher, Consumer<StatusReason> stagingListener) {
+      ReplicaContext context,
+      boolean canCopyFiles,
+      LogPrefetcher prefetcher,
+      Consumer<StatusReason> stagingListener) {
     shard = context.shard();
     log = context.log();
     lifetime = context.lifetime();

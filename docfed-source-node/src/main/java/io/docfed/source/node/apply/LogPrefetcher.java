@@ -1,8 +1,5 @@
 package io.docfed.source.node.apply;
 
-import io.docfed.source.store.ConcurrentDryRunStore;
-import io.docfed.source.store.Store;
-import io.docfed.model.id.IdList;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -10,7 +7,10 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.id.IdList;
 import io.docfed.source.node.lifecycle.NodeState;
+import io.docfed.source.store.ConcurrentDryRunStore;
+import io.docfed.source.store.Store;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

@@ -1,6 +1,5 @@
 package io.docfed.source.node.apply;
 
-import io.docfed.model.id.IdList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -11,6 +10,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.node.read.SubqueryIds;
 import io.docfed.source.version.PendingChange;
