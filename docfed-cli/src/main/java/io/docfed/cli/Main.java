@@ -1,5 +1,6 @@
 package io.docfed.cli;
 
+import io.docfed.cli.backup.RecoverCommand;
 import com.google.common.base.Throwables;
 import io.docfed.benchmark.history.HistoryCommand;
 import io.docfed.cli.backup.BackupCommand;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Command;
       QueriesCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      RecoverCommand.class,
       BenchCommand.class,
       TpchCommand.class,
       HistoryCommand.class,

@@ -35,6 +35,18 @@ public sealed interface Commit {
     };
   }
 
+  /**
+   * Returns the other shards that a transaction or an import changes, if it was read for one shard.
+   */
+  default Set<String> otherShardNames() {
+    return Set.of();
+  }
+
+  /** Returns this commit with the given {@link #otherShardNames}, if its type has them. */
+  default Commit withOtherShardNames(Set<String> names) {
+    return this;
+  }
+
   /** A commit that lists its row changes. All of them become visible at its number. */
   sealed interface DocumentChanges extends Commit {
     /** Returns one element for each document that changes at the reader's shard or id range. */
@@ -48,8 +60,17 @@ public sealed interface Commit {
   }
 
   /** A user's changes to one or more documents. */
-  record Transaction(LogPosition position, Instant time, List<Amendment> amendments)
-      implements DocumentChanges {}
+  record Transaction(LogPosition position, Instant time, List<Amendment> amendments, Set<String> otherShardNames)
+      implements DocumentChanges {
+    public Transaction(LogPosition position, Instant time, List<Amendment> amendments) {
+      this(position, time, amendments, Set.of());
+    }
+
+    @Override
+    public Transaction withOtherShardNames(Set<String> names) {
+      return new Transaction(position, time, amendments, names);
+    }
+  }
 
   /** The net changes of whole transactions that a live source's owner has committed. */
   record Capture(LogPosition position, Instant time, String sourceName, List<Amendment> amendments)
@@ -87,8 +108,17 @@ public sealed interface Commit {
       Instant time,
       String importId,
       Map<String, byte[]> manifestsByShard,
-      IdRange idBounds)
-      implements Commit {}
+      IdRange idBounds, Set<String> otherShardNames)
+      implements Commit {
+    public Import(LogPosition position, Instant time, String importId, Map<String, byte[]> manifestsByShard, IdRange idBounds) {
+      this(position, time, importId, manifestsByShard, idBounds, Set.of());
+    }
+
+    @Override
+    public Import withOtherShardNames(Set<String> names) {
+      return new Import(position, time, importId, manifestsByShard, idBounds, names);
+    }
+  }
 
   /**
    * Rows that a shard's database holds without a commit become part of its state. Copies of the ids

@@ -1,5 +1,9 @@
 package io.docfed.cli.backup;
 
+import io.docfed.model.config.FederationLoader;
+import io.docfed.model.config.FederationChange;
+import io.docfed.cli.node.ClusterConfig;
+import com.google.common.primitives.Ints;
 import com.google.common.io.MoreFiles;
 import io.docfed.cli.io.CommandException;
 import io.docfed.model.catalog.Federation;
@@ -21,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The files of one backup. The manifest is written last, and marks the backup as complete. */
 record BackupDirectory(Path path) {
-  private static final String FORMAT_VERSION = Integer.toString(DataFormat.VERSION);
-  private static final List<String> READABLE_VERSIONS = List.of("1", "2", FORMAT_VERSION);
   private static final String UNMAPPED_PREFIX = "unmapped.";
 
   Path getShardFile(Shard shard) {
@@ -68,7 +70,7 @@ record BackupDirectory(Path path) {
         (shard, names) -> unmapped.setProperty(UNMAPPED_PREFIX + shard.getName(), names));
     StringWriter text = new StringWriter();
     text.write(
-        "format=" + FORMAT_VERSION + "\nsnapshot=" + snapshot + "\ntime=" + Instant.now() + "\n");
+        "format=" + DataFormat.VERSION + "\nsnapshot=" + snapshot + "\ntime=" + Instant.now() + "\n");
     for (Source source : federation.getSources()) {
       text.write(
           "shards."
@@ -86,6 +88,17 @@ record BackupDirectory(Path path) {
     return readManifest().getProperty("snapshot", "unknown");
   }
 
+  int readFormatVersion() throws IOException {
+    return Integer.parseInt(readManifest().getProperty("format", ""));
+  }
+
+  /** Returns the backup's federation, after checking that the cluster's is the same or later. */
+  Federation loadFederation(ClusterConfig config) throws IOException {
+    Federation backedUp = FederationLoader.load(getFederationFile());
+    FederationChange.checkCompatible(backedUp, FederationLoader.parse(config.federationText()));
+    return backedUp;
+  }
+
   /** Returns the columns whose data the shard's file lacks, or null if the backup did not check. */
   @Nullable String readUnmappedNames(Shard shard) throws IOException {
     return readManifest().getProperty(UNMAPPED_PREFIX + shard.getName());
@@ -97,10 +110,11 @@ record BackupDirectory(Path path) {
     }
     Properties manifest = new Properties();
     manifest.load(new StringReader(Files.readString(getManifestFile())));
-    if (!READABLE_VERSIONS.contains(manifest.getProperty("format", ""))) {
+    Integer version = Ints.tryParse(manifest.getProperty("format", ""));
+    if (version == null || version < 1 || version > DataFormat.VERSION) {
       throw new CommandException(
-          "%s has format version %s, and this docfed reads the versions %s"
-              .formatted(path, manifest.getProperty("format"), READABLE_VERSIONS));
+          "%s has format version %s, and this docfed reads the versions 1 to %d"
+              .formatted(path, manifest.getProperty("format"), DataFormat.VERSION));
     }
     return manifest;
   }

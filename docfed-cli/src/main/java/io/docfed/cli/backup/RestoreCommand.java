@@ -1,46 +1,26 @@
 package io.docfed.cli.backup;
 
-import com.google.common.collect.Lists;
-import com.google.common.io.MoreFiles;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
-import io.docfed.cli.node.NodeDirectory;
-import io.docfed.commitlog.raft.CommitLogBackup;
-import io.docfed.model.Deadline;
+import io.docfed.commitlog.LogPosition;
 import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
-import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.catalog.Source;
-import io.docfed.model.config.FederationChange;
-import io.docfed.model.config.FederationLoader;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Topology;
-import io.docfed.server.auth.Accounts;
-import io.docfed.source.backup.ShardBackup;
-import io.docfed.source.node.SourceNode;
-import io.docfed.source.node.baseline.MappingChange;
-import io.docfed.source.node.storage.ShardStorage;
+import io.docfed.source.node.recovery.SurvivingDatabase;
+import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.store.StoreProvider;
-import io.docfed.source.wire.SourceDefinition;
-import io.docfed.storage.DurableFiles;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,15 +28,15 @@ import picocli.CommandLine.Parameters;
 
 /**
  * {@code docfed restore}. The backup and all targets are checked before the first change to a
- * node's data. Each target is marked until all are restored, so that the command can be repeated.
+ * node's data.
  */
 @Command(
     name = "restore",
     description =
         "Fill stopped nodes from a backup. A source node then replays later commits from the log.")
 public final class RestoreCommand implements Callable<Integer> {
-  private static final int THREAD_COUNT = 4;
-  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+  static final String ACCOUNT_NOTICE =
+      "Only admin.token grants access now. Check docfed user list, run docfed user confirm, and issue new tokens.";
 
   @Mixin private DataDirectoryOption dataDirectory = new DataDirectoryOption();
 
@@ -81,11 +61,7 @@ public final class RestoreCommand implements Callable<Integer> {
           "With --all: source nodes to leave as they are, such as those whose database has its own backup.")
   private List<String> excludedNames = new ArrayList<>();
 
-  @Option(
-      names = "--mapped-fields-only",
-      description =
-          "Accept that the unmapped columns and properties of managed databases are not restored.")
-  private boolean mappedFieldsOnly;
+  @Mixin private RestoreOptions options = new RestoreOptions();
 
   @Parameters(paramLabel = "NODE", description = "The source nodes to restore.")
   private List<String> nodeNames = new ArrayList<>();
@@ -100,59 +76,35 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     BackupDirectory backup = new BackupDirectory(backupPath);
     String snapshot = backup.readSnapshot();
-    Map<NodeConfig, NodeDirectory> directories = new LinkedHashMap<>();
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       ClusterConfig config = cluster.getConfig();
-      Federation backedUp = FederationLoader.load(backup.getFederationFile());
-      FederationChange.checkCompatible(backedUp, FederationLoader.parse(config.federationText()));
-      List<NodeConfig> nodes =
-          new ArrayList<>(
-              restoresAllNodes ? listAllNodes(cluster) : listNamedNodes(cluster, nodeNames));
-      nodes.removeAll(listNamedNodes(cluster, excludedNames));
-      cluster.getDirectory().checkRestoreTargets(Lists.transform(nodes, NodeConfig::getName));
-      for (NodeConfig node : nodes) {
-        directories.put(
-            node,
-            NodeDirectory.open(
-                cluster.getDirectory().getNodeDirectory(node.getName()), config, node));
-      }
-      Function<NodeConfig, NodeDirectory> getDirectory =
-          node -> Objects.requireNonNull(directories.get(node));
-      claimLogDirectories(
-          filterByRole(nodes, Topology.Role.COMMIT_LOG).stream().map(getDirectory).toList());
-      ParallelTasks.runAll(
-          filterByRole(nodes, Topology.Role.SOURCE),
-          THREAD_COUNT,
-          node -> checkSourceNode(config, node, backup, getDirectory.apply(node)));
+      ShardRestore.Context context =
+          new ShardRestore.Context(
+              config, backup, backup.loadFederation(config), options, restoresAllNodes);
       if (restoresAllNodes) {
-        cluster
-            .getDirectory()
-            .deleteDefinitionFiles(Lists.transform(cluster.getLocalNodes(), NodeConfig::getName));
+        RestoreTargets.checkClusterIsStopped(config, "--all");
       }
-      Progress progress = new Progress("restore");
-      AtomicInteger restoredCount = new AtomicInteger();
-      // The log comes first: its file is only verified as it is read.
-      for (Topology.Role role : List.of(Topology.Role.COMMIT_LOG, Topology.Role.SOURCE)) {
-        ParallelTasks.runAll(
-            filterByRole(nodes, role),
-            THREAD_COUNT,
-            node -> {
-              restoreNode(config, node, backup, backedUp, getDirectory.apply(node));
-              progress.update(restoredCount.incrementAndGet(), nodes.size());
-            });
+      List<NodeConfig> keptNodes = new ArrayList<>(listNamedNodes(cluster, excludedNames));
+      try (RestoreTargets targets =
+          new RestoreTargets(
+              cluster,
+              restoresAllNodes
+                  ? RestoreTargets.listLocalNodes(cluster)
+                  : listNamedNodes(cluster, nodeNames))) {
+        targets.claimLogDirectories();
+        List<ShardRestore> shards = selectShards(context, targets, keptNodes);
+        ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::checkTarget);
+        checkKeptNodes(config, backup, targets, keptNodes);
+        if (restoresAllNodes) {
+          targets.deleteDefinitionFiles();
+        }
+        Progress progress = new Progress("restore");
+        int nodeCount = targets.fillNodes(backup.getLogFile(), shards, progress);
+        progress.finish(nodeCount + " nodes at snapshot " + snapshot + "; start them now");
       }
-      for (NodeDirectory directory : directories.values()) {
-        directory.endRestore();
-      }
-      progress.finish(nodes.size() + " nodes at snapshot " + snapshot + "; start them now");
-      if (restoresAllNodes) {
-        System.err.println(
-            "Only admin.token grants access now. Check docfed user list, run docfed user confirm, and issue new tokens.");
-      }
-    } finally {
-      for (NodeDirectory directory : directories.values()) {
-        directory.close();
-      }
+    }
+    if (restoresAllNodes) {
+      System.err.println(ACCOUNT_NOTICE);
     }
     return 0;
   }
@@ -160,7 +112,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private static List<NodeConfig> listNamedNodes(LocalCluster cluster, List<String> names) {
     List<NodeConfig> nodes = names.stream().distinct().map(cluster::getLocalNode).toList();
     for (NodeConfig node : nodes) {
-      if (!isAmendableSource(cluster.getConfig(), node)) {
+      if (!RestoreTargets.isAmendableSource(cluster.getConfig(), node)) {
         throw new CommandException(
             node.getName()
                 + " is not a node of an amendable source; one commit-log node recovers from the others unaided");
@@ -169,181 +121,76 @@ public final class RestoreCommand implements Callable<Integer> {
     return nodes;
   }
 
-  private static List<NodeConfig> listAllNodes(LocalCluster cluster) {
-    ClusterConfig config = cluster.getConfig();
-    // A running node would keep the accounts or the attached rows from before the restore.
-    for (NodeConfig member : config.nodes()) {
-      if (isListening(member.node())) {
-        throw new CommandException(
-            member.getName() + " is running; --all needs the whole cluster stopped");
+  /** Adds to keptNodes those whose databases have rows that the backup may lack. */
+  private List<ShardRestore> selectShards(
+      ShardRestore.Context context, RestoreTargets targets, List<NodeConfig> keptNodes)
+      throws IOException, InterruptedException {
+    List<ShardRestore> shards = new ArrayList<>();
+    for (NodeConfig node : targets.listNodes(Topology.Role.SOURCE)) {
+      if (!keptNodes.contains(node)) {
+        shards.add(new ShardRestore(context, node, targets.getDirectory(node)));
       }
     }
-    return cluster.getLocalNodes().stream()
-        .filter(
-            node ->
-                node.getRole() == Topology.Role.COMMIT_LOG
-                    || isAmendableSource(cluster.getConfig(), node))
-        .toList();
-  }
-
-  /** Unlike a status request, this also finds a node that is paused or waits for the commit log. */
-  private static boolean isListening(Topology.Node node) {
-    try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_TIMEOUT_MILLIS);
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  private static boolean isAmendableSource(ClusterConfig config, NodeConfig node) {
-    return node.getRole() == Topology.Role.SOURCE
-        && !SourceNode.getShard(config.federation(), node.node()).source().readOnly();
-  }
-
-  private static List<NodeConfig> filterByRole(List<NodeConfig> nodes, Topology.Role role) {
-    return nodes.stream().filter(node -> node.getRole() == role).toList();
-  }
-
-  /** Marks the directories before anything can fail, so that none starts as a new, empty log. */
-  private static void claimLogDirectories(List<NodeDirectory> directories) throws IOException {
-    boolean isRepeated =
-        directories.stream()
-            .anyMatch(
-                directory ->
-                    directory.isRestoring()
-                        || CommitLogBackup.isPartlyRestored(directory.getDataDirectory()));
-    for (NodeDirectory directory : directories) {
-      Path path = directory.getDataDirectory();
-      if (Files.exists(path)
-          && !MoreFiles.listFiles(path).isEmpty()
-          && !(isRepeated && CommitLogBackup.hasNeverStarted(path))) {
-        throw new CommandException(
-            path
-                + " holds a commit log, which may have newer commits than the backup; move it away to discard them");
+    ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::verifyFile);
+    Schema schema = context.config().federation().getSchema();
+    for (ShardRestore shard : List.copyOf(shards)) {
+      NodeConfig node = shard.getNode();
+      if (restoresAllNodes
+          && shard.databaseHasOmittedItems()
+          && SurvivingDatabase.isManaged(schema, RestoreTargets.getShard(context.config(), node))) {
+        System.err.println(
+            node.getName() + " keeps its database, which may have items that the backup lacks");
+        shards.remove(shard);
+        keptNodes.add(node);
       }
     }
-    for (NodeDirectory directory : directories) {
-      directory.beginRestore();
-    }
+    return shards;
   }
 
-  private void checkSourceNode(
-      ClusterConfig config, NodeConfig node, BackupDirectory backup, NodeDirectory directory)
+  /** A node never becomes ready with a commit that the restored log lacks. */
+  private static void checkKeptNodes(
+      ClusterConfig config, BackupDirectory backup, RestoreTargets targets, List<NodeConfig> nodes)
       throws IOException {
-    Shard shard = SourceNode.getShard(config.federation(), node.node());
-    Path shardFile = backup.getShardFile(shard);
-    if (!Files.exists(shardFile)) {
-      throw new CommandException(
-          ("%s does not exist; if the backup is older than the source %s, restore it into a new"
-                  + " cluster created from %s")
-              .formatted(shardFile, shard.source().name(), backup.getFederationFile()));
-    }
-    checkUnmappedData(config.federation().getSchema(), shard, backup);
-    // An interrupted restore has found the database empty, and may have filled it.
-    if (!directory.isRestoring()) {
-      ShardStorage.checkCopyTarget(config.federation().getSchema(), shard);
-    }
-    ShardBackup.verify(shardFile, shard);
-  }
-
-  private void checkUnmappedData(Schema schema, Shard shard, BackupDirectory backup)
-      throws IOException {
-    String names = backup.readUnmappedNames(shard);
-    boolean isComplete =
-        names == null
-            ? !StoreProvider.forSource(shard.source()).canHoldUnmappedData(schema, shard)
-            : names.isEmpty();
-    if (isComplete) {
+    if (nodes.isEmpty()) {
       return;
     }
-    String message =
-        names == null
-            ? "the backup holds only the mapped fields of %s, and does not record whether its database had other data"
-                .formatted(shard)
-            : "the backup lacks the unmapped data of %s (%s)".formatted(shard, names);
-    if (!mappedFieldsOnly) {
-      throw new CommandException(
-          message
-              + "; restore that database with its own tools and omit its node (--except), or pass --mapped-fields-only");
+    try (BackupLog log = new BackupLog(backup, targets.getScratchDirectory())) {
+      List<String> newerStores = new ArrayList<>();
+      for (NodeConfig node : nodes) {
+        LogPosition position =
+            findPosition(config, node, targets.getDirectory(node).getDataDirectory());
+        if (position != null && !log.containsPosition(position)) {
+          newerStores.add(node.getName() + " holds commit " + position.number());
+        }
+      }
+      if (!newerStores.isEmpty()) {
+        throw new CommandException(
+            "the backup's commit log ends at commit %d, but %s. To keep the databases, run `docfed recover --from %s`. To return to the backup, give those nodes older dumps"
+                .formatted(log.getHeadNumber(), String.join(", ", newerStores), backup.path()));
+      }
     }
-    System.err.println("warning: " + message);
   }
 
-  /**
-   * Fills an embedded store under the backup's schema. It then opens with the backup's federation
-   * file and with every later one, but a store cannot go back to an earlier file.
-   */
-  private static boolean tryRestoreEarlier(
-      Path file, Federation backedUp, Schema schema, Shard shard, Path path) throws IOException {
-    Source earlier = backedUp.findSource(shard.source().name());
-    if (earlier == null) {
-      return false;
-    }
-    if (earlier.store().getProperties().hasExternalDatabase()) {
-      return tryRestoreEarlierMapping(
-          file, SourceDefinition.of(backedUp.getSchema(), earlier), schema, shard, path);
-    }
-    Source placed = earlier.withPlacement(shard.source().ranges(), shard.source().replicaCount());
+  /** Returns null if the node has no store yet, or its database cannot be read yet. */
+  private static @Nullable LogPosition findPosition(
+      ClusterConfig config, NodeConfig node, Path directory) {
+    Schema schema = config.federation().getSchema();
+    Shard shard = RestoreTargets.getShard(config, node);
     try {
-      ShardBackup.restore(
-          file, backedUp.getSchema(), new Shard(shard.index(), placed, shard.number()), path);
-      return true;
+      if (shard.source().store().getProperties().hasExternalDatabase()) {
+        return ShardData.readLogPosition(StoreProvider.forSource(shard.source()), schema, shard);
+      }
+      if (Files.notExists(directory)) {
+        return null;
+      }
+      try (SurvivingDatabase store = new SurvivingDatabase(schema, shard, directory)) {
+        return store.readState().position();
+      }
     } catch (DocfedException e) {
-      if (e.getCode() != ErrorCode.SOURCE_ERROR) {
-        throw e;
-      }
-      // An earlier release could store an outdated federation file in a backup.
-      return false;
-    }
-  }
-
-  /**
-   * Fills a database under the backup's mapping, which the restored commit log has recorded.
-   * Returns false if the current mapping is equal, or only follows renamed tables and columns.
-   */
-  private static boolean tryRestoreEarlierMapping(
-      Path file, SourceDefinition earlier, Schema schema, Shard shard, Path path)
-      throws IOException {
-    if (!MappingChange.exists(earlier, SourceDefinition.of(schema, shard.source()))) {
-      return false;
-    }
-    MappingChange change = new MappingChange(earlier, schema, shard, Deadline.createUnlimited());
-    Shard earlierShard = change.createRecordedShard();
-    try {
-      var _ =
-          StoreProvider.forSource(shard.source())
-              .checkSource(earlier.schema(), earlierShard, false);
-    } catch (DocfedException e) {
-      if (e.getCode() != ErrorCode.SOURCE_ERROR || change.findDifference() != null) {
-        throw e;
-      }
-      return false;
-    }
-    ShardBackup.restore(file, earlier.schema(), earlierShard, path);
-    return true;
-  }
-
-  private void restoreNode(
-      ClusterConfig config,
-      NodeConfig node,
-      BackupDirectory backup,
-      Federation backedUp,
-      NodeDirectory directory)
-      throws IOException {
-    Path path = directory.getDataDirectory();
-    if (node.getRole() == Topology.Role.SOURCE) {
-      directory.beginRestore();
-      Shard shard = SourceNode.getShard(config.federation(), node.node());
-      Path file = backup.getShardFile(shard);
-      if (!restoresAllNodes
-          || !tryRestoreEarlier(file, backedUp, config.federation().getSchema(), shard, path)) {
-        ShardBackup.restore(file, config.federation().getSchema(), shard, path);
-      }
-    } else {
-      DurableFiles.deleteDirectory(path);
-      CommitLogBackup.restore(
-          backup.getLogFile(), config.getTopology(), node.getName(), path, Accounts::suspendAccess);
+      System.err.printf(
+          "warning: %s becomes ready only with a store that is no newer than the backup, which cannot be checked now: %s%n",
+          node.getName(), e.getMessage());
+      return null;
     }
   }
 }

@@ -57,6 +57,11 @@ public final class NodeDirectory implements AutoCloseable {
     return path.resolve(DATA_DIRECTORY);
   }
 
+  /** Returns a path for the temporary files of a command, which need not exist. */
+  public Path getScratchDirectory() {
+    return path.resolve("scratch");
+  }
+
   /** Returns whether a node or a restore has written data below the path. */
   public static boolean holdsData(Path path) {
     return Files.exists(path.resolve(DATA_DIRECTORY)) || Files.exists(path.resolve(RESTORE_MARKER));

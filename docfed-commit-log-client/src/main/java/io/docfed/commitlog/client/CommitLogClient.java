@@ -1,5 +1,6 @@
 package io.docfed.commitlog.client;
 
+import com.google.common.collect.Streams;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -171,7 +172,7 @@ final class CommitLogClient implements CommitLog {
     }
     awaitBinding(page.definitionVersion(), deadline);
     return new CommitPage(
-        page.records().stream().map(decoder::decodeRecord).toList(),
+        Streams.zip(page.records().stream(), page.otherShardNames().stream(), (record, names) -> decoder.decodeRecord(record).withOtherShardNames(Set.copyOf(names))).toList(),
         page.end(),
         page.horizon(),
         page.headNumber());

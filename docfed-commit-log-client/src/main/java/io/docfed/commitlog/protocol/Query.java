@@ -65,12 +65,16 @@ public sealed interface Query<R> {
   /** The records after a position at one shard, or else those that may change the range. */
   record Commits(@Nullable String shardName, IdRange range, LogPosition after)
       implements Query<Commits.Page> {
-    /** The answer. Its end is null if the log does not contain the requested position. */
+    /**
+     * The answer. Its end is null if the log does not contain the requested position.
+     *
+     * @param otherShardNames for each record, the shards whose parts shardName has excluded
+     */
     public record Page(
         long headNumber,
         long horizon,
         long definitionVersion,
-        List<CommitRecord> records,
+        List<CommitRecord> records, List<List<String>> otherShardNames,
         @Nullable LogPosition end) {}
 
     @Override
@@ -94,9 +98,8 @@ public sealed interface Query<R> {
       long horizon = input.readVarLong();
       long definitionVersion = input.readVarLong();
       return input.readBoolean()
-          ? new Page(
-              headNumber, horizon, definitionVersion, readRecords(input), LogPosition.read(input))
-          : new Page(headNumber, horizon, definitionVersion, List.of(), null);
+          ? new Page(headNumber, horizon, definitionVersion, readRecords(input), Codecs.readList(input, names -> Codecs.readList(names, ByteReader::readString)), LogPosition.read(input))
+          : new Page(headNumber, horizon, definitionVersion, List.of(), List.of(), null);
     }
   }
 

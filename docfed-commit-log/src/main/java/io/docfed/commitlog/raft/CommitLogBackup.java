@@ -1,5 +1,7 @@
 package io.docfed.commitlog.raft;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.Status;
@@ -98,11 +100,12 @@ public final class CommitLogBackup {
    * Fills the absent or empty directory of one stopped member. All members must be restored from
    * the same file, or start empty. A failure removes the directory.
    *
+   * @param file null for a log without commits, whose numbers differ from those of the lost log
    * @param metadataEditor returns the metadata map to start with, given the backup's. It must
    *     return the same on every member
    */
   public static void restore(
-      Path file,
+      @Nullable Path file,
       Topology topology,
       String nodeName,
       Path directory,
@@ -117,11 +120,13 @@ public final class CommitLogBackup {
       LogDirectory.prepare(directory, nodeName, memberNames);
       Path scratch = LogDirectory.getScratch(directory);
       Path extracted = Files.createDirectories(LogDirectory.getExtractedBackup(directory));
-      extractFiles(file, extracted);
       // Edited in scratch, so that a killed restore never leaves an archive with the old metadata.
       Path edited = scratch.resolve("edited");
       try (RocksKeyValueStore store = ArchiveStores.open(scratch.resolve("archive"), _ -> {})) {
-        store.restoreCheckpoint(extracted);
+        if (file != null) {
+          extractFiles(file, extracted);
+          store.restoreCheckpoint(extracted);
+        }
         LogStateMachine machine = new LogStateMachine(store);
         editMetadata(machine, metadataEditor);
         machine.openCommitGap();
@@ -135,7 +140,7 @@ public final class CommitLogBackup {
       DurableFiles.deleteDirectory(scratch);
     } catch (IOException | UncheckedIOException e) {
       DurableFiles.deleteDirectory(directory);
-      throw new IOException("cannot restore " + file + ": " + e.getMessage(), e);
+      throw new IOException("cannot restore " + Objects.requireNonNullElse(file, directory) + ": " + e.getMessage(), e);
     }
   }
 
@@ -191,7 +196,7 @@ public final class CommitLogBackup {
     }
   }
 
-  private static void extractFiles(Path file, Path target) throws IOException {
+  static void extractFiles(Path file, Path target) throws IOException {
     try (ZipFile zip = new ZipFile(file.toFile())) {
       if (zip.getEntry("CURRENT") == null) {
         throw new IOException("it is not a backup of a commit log: it has no entry named CURRENT");

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.state;
 
+import org.jspecify.annotations.Nullable;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
@@ -129,15 +130,20 @@ public final class ArchiveAnswers {
       List<Long> selected =
           numbers.stream().filter(number -> archive.changesRange(number, query.range())).toList();
       String shardName = query.shardName();
+      List<List<String>> otherShardNames = new ArrayList<>();
       List<byte[]> records =
           loadRecords(
               archive,
               selected,
-              body ->
-                  shardName == null
-                      ? body.selectRange(query.range())
-                      : body.selectShard(shardName));
+              body -> {
+                otherShardNames.add(listOtherShards(body, shardName));
+                return shardName == null ? body.selectRange(query.range()) : body.selectShard(shardName);
+              });
       writeRecords(records, output);
+      Codecs.writeList(
+          output,
+          otherShardNames,
+          (names, _) -> Codecs.writeList(output, names, (name, _) -> output.writeString(name)));
       LogPosition end =
           records.size() < selected.size()
               ? LogPosition.read(new ByteReader(records.getLast()))
@@ -146,6 +152,12 @@ public final class ArchiveAnswers {
                   : archive.readRecord(numbers.getLast()).position();
       end.write(output);
     }
+  }
+
+  private static List<String> listOtherShards(CommitRecord.Body body, @Nullable String shardName) {
+    return shardName == null
+        ? List.of()
+        : body.getShardNames().stream().filter(name -> !name.equals(shardName)).toList();
   }
 
   private static CommitRecord.Body selectFirstDocument(CommitRecord.Body body) {

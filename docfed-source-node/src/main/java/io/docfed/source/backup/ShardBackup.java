@@ -1,5 +1,8 @@
 package io.docfed.source.backup;
 
+import io.docfed.source.wire.DocumentDecoder;
+import io.docfed.model.id.DocumentId;
+import java.io.Closeable;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import io.docfed.commitlog.LogPosition;
@@ -74,6 +77,28 @@ public final class ShardBackup {
         ShardStorage storage = new ShardStorage(schema, shard, directory)) {
       storage.replaceWithCopy(reader.readPosition(shard), reader);
     }
+  }
+
+  /** The ids of a file's documents, in ascending order. */
+  public abstract static class IdIterator extends AbstractIterator<DocumentId> implements Closeable {}
+
+  /** Call {@link #verify} first. */
+  public static IdIterator openIds(Path file, Shard shard) throws IOException {
+    Reader reader = new Reader(file);
+    reader.readPosition(shard);
+    Iterator<DocumentId> ids =
+        Iterators.concat(Iterators.transform(reader, chunk -> DocumentDecoder.listIds(chunk).iterator()));
+    return new IdIterator() {
+      @Override
+      protected @Nullable DocumentId computeNext() {
+        return ids.hasNext() ? ids.next() : endOfData();
+      }
+
+      @Override
+      public void close() throws IOException {
+        reader.close();
+      }
+    };
   }
 
   private static IOException reportDamage(Path file, @Nullable IOException cause) {

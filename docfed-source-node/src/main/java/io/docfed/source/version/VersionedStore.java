@@ -83,6 +83,11 @@ public final class VersionedStore {
         : store.getPendingImportPosition();
   }
 
+  /** Returns the documents that have a before-image of a commit above afterNumber. */
+  public IdList listRevisedIds(long afterNumber) {
+    return new ChangedDocuments(history, afterNumber, IdRange.ALL, null, PendingChanges.NONE).refresh();
+  }
+
   public long getOldestSnapshot() {
     return history.getOldestSnapshot();
   }

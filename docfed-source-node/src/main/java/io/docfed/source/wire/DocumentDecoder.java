@@ -82,6 +82,19 @@ public final class DocumentDecoder {
     }
   }
 
+  /** Returns the ids of the documents that begin in the chunk. */
+  public static List<DocumentId> listIds(byte[] chunk) {
+    List<DocumentId> ids = new ArrayList<>();
+    for (ByteReader input = new ByteReader(chunk); input.getRemaining() > 0; ) {
+      if (input.readVarInt() == DocumentEncoder.DOCUMENT_TAG) {
+        ids.add(DocumentId.read(input));
+      } else {
+        var _ = Row.read(input);
+      }
+    }
+    return ids;
+  }
+
   /** A sender with a newer federation file may have values that the store would drop. */
   private static Row readRow(Schema schema, Source source, ByteReader input, int fragmentIndex) {
     Row row = Row.read(input);

@@ -56,7 +56,7 @@ final class ImportApplier {
     if (data.imports.findFinished(committed.importId()) != null) {
       prefetcher.listImportedIds(data.store, committed);
     }
-    return data.imports.tryAttach(committed.importId(), committed.position());
+    return data.imports.tryAttach(committed, data.sharedCommits);
   }
 
   private void stageLoggedImport(ShardData data, String importId, LoggedImport loggedImport) {

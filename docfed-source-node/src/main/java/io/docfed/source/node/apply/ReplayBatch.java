@@ -83,7 +83,7 @@ public record ReplayBatch(
       }
     }
     Commit.DocumentChanges last = commits.getLast();
-    JournalUpdate update = ShardData.advanceTo(last.position(), intentKeys);
+    JournalUpdate update = data.sharedCommits.addRecords(ShardData.advanceTo(last.position(), intentKeys), commits);
     if (last.isChunked()
         && last.amendments().size() == 1
         && data.documents.tryCommit(last.amendments().getFirst(), update)) {

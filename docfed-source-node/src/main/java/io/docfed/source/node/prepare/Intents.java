@@ -116,6 +116,15 @@ public final class Intents {
     return intentCount;
   }
 
+  /** Returns, for each document with an intent, the snapshot of its newest one. */
+  public synchronized Map<DocumentId, Long> listSnapshotsById() {
+    Map<DocumentId, Long> snapshots = new HashMap<>();
+    intentsById.values().stream()
+        .flatMap(List::stream)
+        .forEach(intent -> snapshots.merge(intent.id(), intent.snapshot(), Math::max));
+    return snapshots;
+  }
+
   /** Encodes the intent of a change that has passed its dry run into puts, for {@link #save}. */
   Intent encodeIntent(
       long snapshot,

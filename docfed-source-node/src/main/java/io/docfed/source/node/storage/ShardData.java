@@ -1,5 +1,6 @@
 package io.docfed.source.node.storage;
 
+import io.docfed.source.node.recovery.SharedCommits;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.FragmentView;
@@ -37,6 +38,7 @@ public final class ShardData implements AutoCloseable {
   public final Intents intents;
   public final ImportStaging imports;
   public final DocumentStaging documents;
+  public final SharedCommits sharedCommits;
 
   private final Map<List<FragmentView>, String> initialChecksums = new ConcurrentHashMap<>();
 
@@ -47,6 +49,7 @@ public final class ShardData implements AutoCloseable {
     imports = new ImportStaging(schema, shard, store, versions);
     intents = new Intents(store, versions, imports);
     documents = new DocumentStaging(schema, shard.source(), directory, store, versions);
+    sharedCommits = new SharedCommits(shard, store);
   }
 
   public static ShardData open(Schema schema, Shard shard, Path directory, Remapping remapping) {

@@ -315,7 +315,7 @@ public final class ShardStorage implements AutoCloseable {
         ErrorCode.SOURCE_ERROR,
         "the database of "
             + shard
-            + " must be emptied before it can take a copy. A copy holds only the mapped fields, so dump the database first, or restore it from its own backup instead");
+            + " must be emptied before it can take a copy. A copy holds only the mapped fields, so dump the database first, or restore it from its own backup instead. To keep it after a loss of the commit log, run `docfed recover`");
   }
 
   /** Deletes the files that were kept until the store proved to be current. */

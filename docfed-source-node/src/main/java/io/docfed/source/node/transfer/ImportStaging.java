@@ -1,5 +1,7 @@
 package io.docfed.source.node.transfer;
 
+import io.docfed.source.node.recovery.SharedCommits;
+import io.docfed.commitlog.Commit;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -308,14 +310,15 @@ public final class ImportStaging {
   }
 
   /** Attaches a committed import, or returns false if this node did not finish staging it. */
-  public synchronized boolean tryAttach(String importId, LogPosition position) {
+  public synchronized boolean tryAttach(Commit.Import commit, SharedCommits sharedCommits) {
+    String importId = commit.importId();
     if (finished.remove(importId) == null) {
       return false;
     }
     finishedActivityNanos.remove(importId);
     attachmentNanos = System.nanoTime();
-    versions.attachImport(
-        position.number(), importId, ShardData.advanceTo(position, List.of(PREFIX + importId)));
+    JournalUpdate update = ShardData.advanceTo(commit.position(), List.of(PREFIX + importId));
+    versions.attachImport(commit.getNumber(), importId, sharedCommits.addRecords(update, List.of(commit)));
     exclusiveIds.remove(importId);
     return true;
   }

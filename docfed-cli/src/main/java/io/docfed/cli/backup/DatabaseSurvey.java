@@ -1,0 +1,233 @@
+package io.docfed.cli.backup;
+
+import com.google.common.collect.Iterables;
+import io.docfed.cli.cluster.LocalCluster;
+import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.NodeConfig;
+import io.docfed.model.DocfedException;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Schema;
+import io.docfed.rpc.Topology;
+import io.docfed.source.node.recovery.AgreementCheck;
+import io.docfed.source.node.recovery.DatabaseState;
+import io.docfed.source.node.recovery.Doubt;
+import io.docfed.source.node.recovery.SurvivingDatabase;
+import io.docfed.source.node.recovery.SurvivingLog;
+import io.docfed.source.store.StoreProvider;
+import io.docfed.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Reads what each amendable shard has left after the loss of the commit log, and compares that. */
+final class DatabaseSurvey {
+  private static final int MAX_LISTED_ID_COUNT = 1000;
+
+  /**
+   * @param findings a line about each shard
+   * @param doubts lines about all that keeps the recovered sources from being proven whole
+   * @param restoredNodes the local nodes to fill from the backup
+   * @param rebaselinedNodes the local nodes whose databases the commit log cannot continue
+   * @param otherReplicas the local nodes whose databases were not read
+   */
+  record Result(
+      List<String> findings,
+      List<String> doubts,
+      List<NodeConfig> restoredNodes,
+      List<NodeConfig> rebaselinedNodes,
+      List<NodeConfig> otherReplicas) {}
+
+  private final LocalCluster cluster;
+  private final ClusterConfig config;
+  private final Schema schema;
+  private final SurvivingLog log;
+  private final boolean hasBackup;
+  private final Path scratchDirectory;
+  private final Result result =
+      new Result(
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>());
+  private final List<String> comparedNames = new ArrayList<>();
+  private final List<DatabaseState> states = new ArrayList<>();
+  private final Map<String, SurvivingDatabase> databasesByShard = new LinkedHashMap<>();
+
+  private DatabaseSurvey(
+      LocalCluster cluster, SurvivingLog log, boolean hasBackup, Path scratchDirectory) {
+    this.cluster = cluster;
+    this.log = log;
+    this.hasBackup = hasBackup;
+    this.scratchDirectory = scratchDirectory;
+    config = cluster.getConfig();
+    schema = config.federation().getSchema();
+  }
+
+  /** Throws if the database of a local node is unreachable. Deletes scratchDirectory. */
+  static Result run(
+      LocalCluster cluster, SurvivingLog log, boolean hasBackup, Path scratchDirectory)
+      throws IOException {
+    DatabaseSurvey survey = new DatabaseSurvey(cluster, log, hasBackup, scratchDirectory);
+    try {
+      for (Shard shard : cluster.getConfig().federation().getShards()) {
+        if (!shard.source().readOnly()) {
+          survey.addShard(shard);
+        }
+      }
+      survey.compareDatabases();
+      return survey.result;
+    } finally {
+      survey.databasesByShard.values().forEach(SurvivingDatabase::close);
+      DurableFiles.deleteDirectory(scratchDirectory);
+    }
+  }
+
+  private void addShard(Shard shard) {
+    List<NodeConfig> replicas =
+        config.getTopology().getReplicas(shard.source().name(), shard.number()).stream()
+            .map(Topology.Node::name)
+            .map(config::getNode)
+            .toList();
+    List<NodeConfig> localReplicas =
+        replicas.stream().filter(cluster.getLocalNodes()::contains).toList();
+    if (!shard.source().store().getProperties().hasExternalDatabase()) {
+      addLostStore(shard, localReplicas, "its embedded store is lost");
+      return;
+    }
+    NodeConfig node = replicas.getFirst();
+    boolean isLocal = localReplicas.contains(node);
+    if (replicas.size() > 1) {
+      // Replicas share their URL, so only its own machine can tell which database a node has.
+      result.otherReplicas().addAll(localReplicas);
+      result.otherReplicas().remove(node);
+      addDoubt(
+          shard.getName(),
+          "only the database of %s is kept, which its own machine compares. Another replica may have later commits"
+              .formatted(node.getName()));
+      if (!isLocal) {
+        return;
+      }
+    }
+    try {
+      addDatabase(shard, isLocal ? List.of(node) : List.of());
+    } catch (DocfedException e) {
+      if (isLocal) {
+        throw e;
+      }
+      addDoubt(shard.getName(), "this machine cannot read its database: " + e.getMessage());
+    }
+  }
+
+  private void addLostStore(Shard shard, List<NodeConfig> localNodes, String cause) {
+    if (hasBackup) {
+      result
+          .findings()
+          .add(
+              "%s: %s, so it returns to the backup's commit %d"
+                  .formatted(shard.getName(), cause, log.getHeadNumber()));
+      result.restoredNodes().addAll(localNodes);
+      comparedNames.add(shard.getName());
+    } else {
+      addDoubt(shard.getName(), cause + ", and without a backup all documents lack their rows there");
+    }
+  }
+
+  private void addDatabase(Shard shard, List<NodeConfig> localNodes) {
+    String name = shard.getName();
+    boolean isManaged = SurvivingDatabase.isManaged(schema, shard);
+    if ((hasBackup || !isManaged)
+        && StoreProvider.forSource(shard.source()).isDatabaseEmpty(schema, shard)) {
+      addLostStore(shard, localNodes, "its database is empty");
+      return;
+    }
+    if (!isManaged) {
+      addDoubt(name, "its database has rows, but no record of the commits that it holds");
+      // A new log has no earlier rows to compare, so the node adopts these.
+      result.rebaselinedNodes().addAll(hasBackup ? localNodes : List.of());
+      return;
+    }
+    SurvivingDatabase database;
+    try {
+      database = new SurvivingDatabase(schema, shard, scratchDirectory.resolve(name));
+    } catch (DocfedException e) {
+      addDoubt(name, "its database does not pass its node's checks: " + e.getMessage());
+      result.rebaselinedNodes().addAll(localNodes);
+      return;
+    }
+    databasesByShard.put(name, database);
+    DatabaseState state = database.readState();
+    states.add(state);
+    comparedNames.add(name);
+    boolean isNewer = state.isNewerThan(log);
+    if (isNewer) {
+      result.rebaselinedNodes().addAll(localNodes);
+    }
+    result
+        .findings()
+        .add(
+            "%s: the last commit in its database is %d%s"
+                .formatted(
+                    name,
+                    state.position().number(),
+                    !hasBackup ? "" : isNewer ? ", which the backup lacks" : ", which the backup has"));
+  }
+
+  private void compareDatabases() {
+    Map<String, Long> afterNumbersByShard = new TreeMap<>();
+    for (Doubt doubt : AgreementCheck.listDoubts(log, comparedNames, states)) {
+      addDoubt(doubt.shardName(), describeDoubt(doubt));
+      if (doubt instanceof Doubt.LaterChanges later) {
+        afterNumbersByShard.merge(doubt.shardName(), later.afterNumber(), Math::min);
+      }
+    }
+    afterNumbersByShard.forEach(
+        (name, afterNumber) -> {
+          List<DocumentId> ids =
+              Objects.requireNonNull(databasesByShard.get(name))
+                  .listChangedIds(afterNumber, MAX_LISTED_ID_COUNT + 1)
+                  .toList();
+          if (!ids.isEmpty()) {
+            addDoubt(
+                name,
+                "the commits after %d have changed at least %s".formatted(afterNumber, formatIds(ids)));
+          }
+        });
+  }
+
+  private String describeDoubt(Doubt doubt) {
+    return switch (doubt) {
+      case Doubt.MissingPart part ->
+          "it holds commit %d, but %s lacks its part of that, and of any other commit after %d"
+              .formatted(part.number(), part.otherShardName(), part.afterNumber());
+      case Doubt.UnrecordedCommits unrecorded ->
+          "it has no record of whether its commits up to %d have changed %s, which has none after %d"
+              .formatted(unrecorded.number(), unrecorded.otherShardName(), unrecorded.afterNumber());
+      case Doubt.PartialCommit partial -> "it holds only a part of commit " + partial.number();
+      case Doubt.OtherHistory other ->
+          "its commit %d is from another restore of the cluster than the backup, so it may lack commits of the backup"
+              .formatted(other.number());
+      case Doubt.PreparedAmendments prepared ->
+          "it has not applied amendments that were either acknowledged or aborted, of "
+              + formatIds(prepared.ids());
+    };
+  }
+
+  private String formatIds(List<DocumentId> ids) {
+    return schema.identityName()
+        + " "
+        + Iterables.toString(Iterables.limit(ids, MAX_LISTED_ID_COUNT))
+        + (ids.size() > MAX_LISTED_ID_COUNT ? " and more" : "");
+  }
+
+  private void addDoubt(String shardName, String description) {
+    // Ids are users' text.
+    result.doubts().add(shardName + ": " + description.replaceAll("\\p{Cc}", " "));
+  }
+}

@@ -1,0 +1,123 @@
+package io.docfed.cli.backup;
+
+import io.docfed.cli.cluster.LocalCluster;
+import io.docfed.cli.io.CommandException;
+import io.docfed.cli.io.Progress;
+import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.NodeDirectory;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.model.catalog.Shard;
+import io.docfed.rpc.Topology;
+import io.docfed.source.node.rebaseline.Rebaseline;
+import io.docfed.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The part of a recovery that needs the commit log running. A file in each node's directory holds
+ * the node's next {@link Step}, so that the command continues after an interruption.
+ */
+final class PendingRecovery {
+  private enum Step {
+    REBASELINE,
+    START,
+    /** A replica whose database was not compared may never become ready. */
+    START_WITHOUT_WAIT
+  }
+
+  private final LocalCluster cluster;
+  private final List<NodeConfig> nodes;
+
+  PendingRecovery(LocalCluster cluster) {
+    this.cluster = cluster;
+    nodes = RestoreTargets.listLocalNodes(cluster);
+  }
+
+  boolean exists() {
+    return !nodes.isEmpty() && nodes.stream().allMatch(node -> Files.exists(getStepFile(node)));
+  }
+
+  void save(List<NodeConfig> rebaselinedNodes, List<NodeConfig> otherReplicas) throws IOException {
+    for (NodeConfig node : nodes) {
+      writeStep(
+          node,
+          rebaselinedNodes.contains(node)
+              ? Step.REBASELINE
+              : otherReplicas.contains(node) ? Step.START_WITHOUT_WAIT : Step.START);
+    }
+  }
+
+  /** Returns once this machine's nodes are ready. The other machines must do the same meanwhile. */
+  void startCluster() throws IOException, InterruptedException {
+    Progress progress = new Progress("Starting");
+    List<NodeConfig> logNodes = cluster.getConfig().getNodes(Topology.Role.COMMIT_LOG);
+    cluster.getProcesses().startNodes(logNodes.stream().filter(nodes::contains).toList(), false);
+    cluster.waitUntilReady(logNodes, progress);
+    List<NodeConfig> rebaselinedNodes = listNodes(Step.REBASELINE);
+    cluster.getProcesses().stopNodes(rebaselinedNodes);
+    for (NodeConfig node : rebaselinedNodes) {
+      progress.update("making the database of " + node.getName() + " its baseline");
+      acceptDatabase(node);
+      writeStep(node, Step.START);
+    }
+    cluster.getProcesses().startNodes(cluster.getLocalNodes(), false);
+    List<NodeConfig> awaitedNodes = new ArrayList<>(cluster.getLocalNodes());
+    for (NodeConfig node : listNodes(Step.START_WITHOUT_WAIT)) {
+      System.out.println(
+          "If " + node.getName() + " stays recovering, give it an empty database and directory.");
+      awaitedNodes.remove(node);
+    }
+    cluster.waitUntilReady(awaitedNodes, progress);
+    for (NodeConfig node : nodes) {
+      Files.delete(getStepFile(node));
+    }
+    progress.finish(awaitedNodes.size() + " nodes ready");
+  }
+
+  private void acceptDatabase(NodeConfig node) throws IOException {
+    ClusterConfig config = cluster.getConfig();
+    Shard shard = RestoreTargets.getShard(config, node);
+    try (NodeDirectory directory = NodeDirectory.open(getNodeDirectory(node), config, node);
+        CommitLog log =
+            CommitLogs.connect(
+                config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
+      new Rebaseline(config.federation(), shard, directory.getDataDirectory(), log)
+          .accept(
+              Rebaseline.RequestSink.NONE,
+              report -> {
+                if (!report.missingCommits().isEmpty()) {
+                  throw new CommandException(
+                      "the database of %s lacks commits of the backup. Run `docfed source rebaseline %s`, which lists them, and then this command again"
+                          .formatted(node.getName(), shard.source().name()));
+                }
+              });
+    }
+  }
+
+  private List<NodeConfig> listNodes(Step step) throws IOException {
+    List<NodeConfig> selected = new ArrayList<>();
+    for (NodeConfig node : nodes) {
+      if (Files.readString(getStepFile(node)).strip().equals(step.name())) {
+        selected.add(node);
+      }
+    }
+    return selected;
+  }
+
+  private void writeStep(NodeConfig node, Step step) throws IOException {
+    DurableFiles.writeString(getStepFile(node), step + "\n");
+  }
+
+  private Path getStepFile(NodeConfig node) {
+    return getNodeDirectory(node).resolve("recovery-step");
+  }
+
+  private Path getNodeDirectory(NodeConfig node) {
+    return cluster.getDirectory().getNodeDirectory(node.getName());
+  }
+}

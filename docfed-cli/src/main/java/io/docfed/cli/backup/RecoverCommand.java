@@ -1,0 +1,202 @@
+package io.docfed.cli.backup;
+
+import io.docfed.cli.cluster.ClusterDirectory;
+import io.docfed.cli.cluster.DataDirectoryOption;
+import io.docfed.cli.cluster.LocalCluster;
+import io.docfed.cli.cluster.LocalLayout;
+import io.docfed.cli.io.CommandException;
+import io.docfed.cli.io.Progress;
+import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.NodeConfig;
+import io.docfed.model.config.FederationLoader;
+import io.docfed.rpc.Topology;
+import io.docfed.source.node.recovery.SurvivingLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * {@code docfed recover}. While the cluster is stopped, it compares the databases and fills the
+ * nodes' directories. {@link PendingRecovery} does the rest.
+ */
+@Command(
+    name = "recover",
+    description = {
+      "After the loss of the commit log, start the cluster on its managed databases as they stand.",
+      "Reports the last commit of each, and refuses unless it can prove that they agree."
+    })
+public final class RecoverCommand implements Callable<Integer> {
+  @Mixin private DataDirectoryOption dataDirectory = new DataDirectoryOption();
+
+  @Option(
+      names = "--from",
+      paramLabel = "BACKUP",
+      description = "The latest backup, for the history, the users and the embedded sources.")
+  private @Nullable Path backupPath;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The federation file, if DIR is lost too. Default: the backup's.")
+  private @Nullable Path federationFile;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "As in `docfed cluster up`, if DIR is lost too.")
+  private @Nullable Integer port;
+
+  @Option(
+      names = "--accept-doubts",
+      description = "Continue although the documents in doubt may have parts of amendments.")
+  private boolean acceptsDoubts;
+
+  @Option(names = "--dry-run", description = "Only report.")
+  private boolean isDryRun;
+
+  @Option(
+      names = "--no-start",
+      description = "Start no node. On many machines, run this on each, and then repeat it without.")
+  private boolean skipsStart;
+
+  @Mixin private RestoreOptions options = new RestoreOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    BackupDirectory backup = backupPath == null ? null : new BackupDirectory(backupPath);
+    if (backup != null) {
+      var _ = backup.readSnapshot();
+    }
+    try (LocalCluster cluster = openCluster(backup)) {
+      PendingRecovery pending = new PendingRecovery(cluster);
+      if (pending.exists()) {
+        System.out.println("An earlier run has compared the databases and filled the directories.");
+      } else {
+        prepareNodes(cluster, backup, pending);
+      }
+      if (!isDryRun && !skipsStart) {
+        pending.startCluster();
+        System.err.println(
+            backup == null
+                ? "Only admin.token grants access now. Create the users again."
+                : RestoreCommand.ACCOUNT_NOTICE);
+        System.out.println("The cluster has recovered. Take a new backup.");
+      }
+    }
+    return 0;
+  }
+
+  private LocalCluster openCluster(@Nullable BackupDirectory backup) throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(dataDirectory.getPath());
+    Path file = federationFile != null || backup == null ? federationFile : backup.getFederationFile();
+    if (directory.holdsCluster()) {
+      if (federationFile != null
+          && Files.mismatch(federationFile, directory.getFederationFile()) >= 0) {
+        throw new CommandException(
+            "--config differs from %s, which the cluster uses".formatted(directory.getFederationFile()));
+      }
+      return LocalCluster.open(directory.path());
+    }
+    if (file == null) {
+      throw new CommandException(directory.path() + " holds no cluster, so pass --config or --from");
+    }
+    FederationLoader.load(file);
+    LocalLayout layout =
+        new LocalLayout(
+            port == null ? LocalLayout.DEFAULT_PORT : port, null, null, null, null, null, null);
+    LocalCluster cluster = LocalCluster.configure(directory.path(), Files.readString(file), layout);
+    directory.getStartMarker().delete();
+    return cluster;
+  }
+
+  private void prepareNodes(
+      LocalCluster cluster, @Nullable BackupDirectory backup, PendingRecovery pending)
+      throws IOException, InterruptedException {
+    ClusterConfig config = cluster.getConfig();
+    ShardRestore.Context context =
+        backup == null
+            ? null
+            : new ShardRestore.Context(config, backup, backup.loadFederation(config), options, true);
+    RestoreTargets.checkClusterIsStopped(config, "recover");
+    List<NodeConfig> nodes = RestoreTargets.listLocalNodes(cluster);
+    if (nodes.isEmpty()) {
+      return;
+    }
+    try (RestoreTargets targets = new RestoreTargets(cluster, nodes)) {
+      targets.checkLogDirectories();
+      if (backup == null) {
+        checkEmbeddedDirectories(config, targets);
+      }
+      DatabaseSurvey.Result survey = surveyDatabases(cluster, backup, targets);
+      printSurvey(survey);
+      List<ShardRestore> shards = new ArrayList<>();
+      for (NodeConfig node : survey.restoredNodes()) {
+        shards.add(
+            new ShardRestore(Objects.requireNonNull(context), node, targets.getDirectory(node)));
+      }
+      ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::verifyFile);
+      ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::checkTarget);
+      if (isDryRun) {
+        return;
+      }
+      targets.claimLogDirectories();
+      targets.deleteDefinitionFiles();
+      Progress progress = new Progress("recover");
+      int nodeCount =
+          targets.fillNodes(backup == null ? null : backup.getLogFile(), shards, progress);
+      // An interrupted run may have filled a database, which this run has kept.
+      for (NodeConfig node : nodes) {
+        targets.getDirectory(node).endRestore();
+      }
+      pending.save(survey.rebaselinedNodes(), survey.otherReplicas());
+      progress.finish(nodeCount + " directories filled");
+    }
+  }
+
+  /** An embedded store can continue only from the log that it has followed. */
+  private static void checkEmbeddedDirectories(ClusterConfig config, RestoreTargets targets) {
+    for (NodeConfig node : targets.listNodes(Topology.Role.SOURCE)) {
+      Path path = targets.getDirectory(node).getDataDirectory();
+      if (!RestoreTargets.getShard(config, node).source().store().getProperties().hasExternalDatabase()
+          && Files.exists(path)) {
+        throw new CommandException(
+            path + " holds an embedded store, which a new commit log cannot continue; move it away");
+      }
+    }
+  }
+
+  private static DatabaseSurvey.Result surveyDatabases(
+      LocalCluster cluster, @Nullable BackupDirectory backup, RestoreTargets targets)
+      throws IOException {
+    Path scratch = targets.getScratchDirectory();
+    try (BackupLog log = backup == null ? null : new BackupLog(backup, scratch)) {
+      return DatabaseSurvey.run(
+          cluster,
+          log == null ? SurvivingLog.EMPTY : log,
+          log != null,
+          log == null ? scratch : scratch.resolve("stores"));
+    }
+  }
+
+  private void printSurvey(DatabaseSurvey.Result survey) {
+    survey.findings().forEach(System.out::println);
+    if (survey.doubts().isEmpty()) {
+      System.out.println("The sources agree: each amendment is at all of its sources or at none.");
+      return;
+    }
+    System.out.println("In doubt:");
+    survey.doubts().forEach(doubt -> System.out.println("  " + doubt));
+    if (!acceptsDoubts) {
+      throw new CommandException(
+          "cannot prove that the sources agree, so nothing was recovered. Provide later copies of what lacks commits, or return to a backup with `docfed restore --all`. Or pass --accept-doubts, and correct those documents with amendments before you admit users");
+    }
+  }
+}
