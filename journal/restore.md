@@ -56,3 +56,26 @@ The log's metadata now holds a checksum of the initial rows. An empty database h
 | How to replace it | A file that the node consumes, which adds a write-once generation. Replicas look for a new generation every second. | A mutable key, which a delayed write could revert; a setting, which would stay on |
 
 A replica's copy or a backup takes the recorded checksum without a scan, because it may include commits. So does a database to which an earlier build has applied commits: its initial rows are gone.
+
+## Triggers, generated columns and sequences
+
+A restore inserted its rows like an import, so the owner's triggers fired again and doubled a ledger.
+
+| Option | Result |
+|---|---|
+| `session_replication_role = replica` | It needs a superuser, disables foreign keys, and still fires `ENABLE ALWAYS` triggers. |
+| Disable the triggers for the copy alone | The replay of the commits after the backup repeats their effects too. |
+| Disable them until the node is ready, and leave them so in between | A release or a crash would leave the owner's triggers off. |
+| **Disable and enable them inside each transaction, from the copy until the node is ready** | Chosen. A journal record carries that state across restarts. |
+
+A commit that the lost tables had not applied yet now has no effect at all. docfed cannot know which those are, and a missing ledger entry is easier to find than a doubled one. After the database's own dump is restored, the other tables are as old as the position, so that replay fires triggers as before.
+
+A trigger that fills an unmapped `NOT NULL` column must fire. `pg_stat_xact_user_tables` shows whether it has written elsewhere, and the restore then fails. The first guess was that such tables had been restorable before. They had not: the staging table copied the constraint but not the trigger. A copy's staging table now has only the mapped columns.
+
+Sequences advance in every write, because no code of docfed runs at a release. `setval` could move a sequence back that other tables share, so distances up to 1,000 use `nextval`.
+
+## Items that format 1 omitted
+
+Replicas used to compare item counts, so that a backup without headerless items stayed usable where no replica had them. A shard with one replica compared nothing. The upgrade now always commits a checksum of the item keys, at the cost of one scan of them (not timed), and the comparison only selects the replica that records it. Recording it only where headerless items exist was rejected: a create may have given them a header since the backup.
+
+A restore of the whole cluster also restores a log without that checksum. There, the backup's own files show which documents have no row in the source's part of the header. Whether they had items is unknown, so the refusal can be a false alarm, and has an option.

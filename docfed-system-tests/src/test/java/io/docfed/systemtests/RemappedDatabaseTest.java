@@ -162,7 +162,7 @@ class RemappedDatabaseTest {
     }
 
     @Test
-    void upgradeAcceptsACopyThatLacksTheItemsWithoutAHeader() throws Exception {
+    void upgradeRefusesACopyThatLacksTheItemsWithoutAHeader() throws Exception {
       server.execute(
           "shop",
           """
@@ -174,16 +174,24 @@ class RemappedDatabaseTest {
         revertToEarlierRelease(federation);
         server.execute("shop", "SET docfed.writer = on; DELETE FROM docfed.checksums");
         server.execute("postgres", "CREATE DATABASE dump TEMPLATE shop");
+        server.execute("postgres", "CREATE DATABASE intact TEMPLATE shop");
         server.execute("dump", "SET docfed.writer = on; DELETE FROM items WHERE id = 99");
         ObjectNode wider = original.deepCopy();
         wider.withObject("/collections/items").put("note", "VARCHAR?");
         registerViews(federation, wider);
-        federation.restartNodes(wider, NODE);
+        federation.restartNodes(wider, NODE, "mediator-1");
 
         federation.eraseNode(NODE);
         wider
             .withObject("/sources/shop/store")
             .set("options", YAML.valueToTree(server.getStoreOptions("dump")));
+        federation.startNode(NODE, wider);
+        waitForStatus(federation, "items without a header were those of id [99]");
+
+        federation.eraseNode(NODE);
+        wider
+            .withObject("/sources/shop/store")
+            .set("options", YAML.valueToTree(server.getStoreOptions("intact")));
         federation.restartNodes(wider, NODE, "mediator-1");
         assertThat(queryStates(federation)).containsExactly("new", "created");
       }
@@ -230,7 +238,7 @@ class RemappedDatabaseTest {
         federation.eraseNode(NODE);
         store.set("options", YAML.valueToTree(server.getStoreOptions("dump")));
         federation.startNode(NODE, upgraded);
-        waitForStatus(federation, "lacks the values");
+        waitForStatus(federation, "items without a header were those of id [2]");
 
         federation.eraseNode(NODE);
         store.set("options", YAML.valueToTree(server.getStoreOptions("intact")));

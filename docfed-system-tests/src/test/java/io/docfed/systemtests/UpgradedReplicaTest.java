@@ -1,5 +1,6 @@
 package io.docfed.systemtests;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -29,6 +30,7 @@ class UpgradedReplicaTest {
   private static final String ORIGINAL_NODE = "shop-s0-r0";
   private static final String COPY_NODE = "shop-s0-r1";
   private static final String WAITING_REASON = "waits to compare its item count";
+  private static final String LACKING_REASON = "items without a header were those of id [99]";
 
   @AutoClose private final PostgresServer fixture = PostgresServer.start();
   private final LocalPostgres server = fixture.getServer();
@@ -57,19 +59,20 @@ class UpgradedReplicaTest {
     for (String database : List.of("original", "copy")) {
       server.execute(
           database,
-          """
-          SET docfed.writer = on;
-          DELETE FROM docfed.checksums;
-          DELETE FROM docfed.journal WHERE key = 'verified-position'""");
+          "SET docfed.writer = on; DELETE FROM docfed.checksums");
     }
     server.execute("postgres", "CREATE DATABASE backup TEMPLATE copy");
     server.execute("postgres", "CREATE DATABASE dump TEMPLATE original");
+    setUpgradeMarker(null);
+  }
+
+  private void setUpgradeMarker(byte @Nullable [] marker) throws Exception {
     ClusterConfig config = ClusterConfig.load(federation.getClusterFile().path());
     try (ClusterConnection connection = new ClusterConnection(config);
         CommitLog log =
             CommitLogs.connect(
                 config.federation(), config.getTopology(), connection.getTransport())) {
-      log.putMetadata("upgraded-adoption/shop", null, Deadline.createUnlimited());
+      log.putMetadata("upgraded-adoption/shop", marker, Deadline.createUnlimited());
     }
   }
 
@@ -85,18 +88,30 @@ class UpgradedReplicaTest {
     federation.startNode(COPY_NODE, createConfig("copy"));
     waitForRefusal(COPY_NODE, WAITING_REASON);
     federation.restartNodes(createConfig("original"), ORIGINAL_NODE);
-    waitForRefusal(COPY_NODE, "has fewer items");
+    waitForRefusal(COPY_NODE, LACKING_REASON);
     createOrder();
     assertThat(queryItemNumbers()).containsExactly("1", "7");
 
     // The item now has a header.
     replaceDatabase(COPY_NODE, "backup");
-    waitForRefusal(COPY_NODE, "has fewer items");
+    waitForRefusal(COPY_NODE, LACKING_REASON);
 
     replaceDatabase(COPY_NODE, "empty");
     waitForReadiness(COPY_NODE, ClusterConnection.Readiness::isReady);
     federation.stopSource("shop");
     federation.restartNodes(createConfig("empty"), COPY_NODE);
+    assertThat(queryItemNumbers()).containsExactly("1", "7");
+  }
+
+  /** Format 2 marked a shard with one replica as upgraded, and compared no later replica. */
+  @Test
+  void refusesTheIncompleteCopyOfAShardThatWasUpgradedWithOneReplica() throws Exception {
+    setUpgradeMarker(new byte[1]);
+    federation.startNode(COPY_NODE, createConfig("copy"));
+    waitForRefusal(COPY_NODE, WAITING_REASON);
+    federation.restartNodes(createConfig("original"), ORIGINAL_NODE);
+    waitForRefusal(COPY_NODE, LACKING_REASON);
+    createOrder();
     assertThat(queryItemNumbers()).containsExactly("1", "7");
   }
 
@@ -120,7 +135,7 @@ class UpgradedReplicaTest {
     assertThat(queryItemNumbers()).containsExactly("1");
 
     replaceDatabase(ORIGINAL_NODE, "dump");
-    waitForRefusal(ORIGINAL_NODE, "has more items");
+    waitForRefusal(ORIGINAL_NODE, "other items than shard shop had");
   }
 
   @Test
@@ -134,6 +149,7 @@ class UpgradedReplicaTest {
 
   @Test
   void doesNotWaitForAReplicaThatNeedsACopyOfAnImport() throws Exception {
+    server.execute("postgres", "CREATE DATABASE earlier TEMPLATE dump");
     replaceDatabase(COPY_NODE, "dump");
     federation.restartNodes(createConfig("original"), ORIGINAL_NODE);
     waitForReadiness(COPY_NODE, ClusterConnection.Readiness::isReady);
@@ -145,11 +161,9 @@ class UpgradedReplicaTest {
         .importDocuments(List.of(YAML.readTree("{id: 2, total: 2, items: [{number: 2}]}")));
     assertThat(queryItemNumbers()).containsExactly("1", "2", "7");
     federation.stopSource("shop");
-    server.execute(
-        "original",
-        "SET docfed.writer = on; DELETE FROM docfed.journal WHERE key = 'verified-position'");
+    setUpgradeMarker(new byte[1]);
 
-    replaceDatabase(COPY_NODE, "backup");
+    replaceDatabase(COPY_NODE, "earlier");
     waitForRefusal(COPY_NODE, "lacks the documents imported");
     federation.restartNodes(createConfig("original"), ORIGINAL_NODE);
     assertThat(queryItemNumbers()).containsExactly("1", "2", "7");

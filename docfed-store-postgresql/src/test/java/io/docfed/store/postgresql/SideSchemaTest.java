@@ -66,6 +66,44 @@ class SideSchemaTest extends ManagedFixture {
     assertThat(releaseAndReadIds(role + "_data")).containsExactly("1");
   }
 
+  /** The state after pg_restore --clean, which leaves the tables that the upgrade has moved. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesRestoredTablesOfAnEarlierReleaseInsteadOfTheMovedOnes(boolean dumpHasChecksums) {
+    String createOptions = options + "create_tables: true";
+    source.execute("DROP TABLE lines, orders");
+    try (Store store = source.openManaged(createOptions, directory)) {
+      store.write(createWrite(5, createOrder(2, "N", 10)));
+    }
+    source.execute(
+        """
+        CREATE TABLE %1$s.orders (LIKE %1$s_data.orders INCLUDING ALL); INSERT INTO %1$s.orders TABLE %1$s_data.orders;
+        CREATE TABLE %1$s.lines (LIKE %1$s_data.lines INCLUDING ALL); INSERT INTO %1$s.lines TABLE %1$s_data.lines;
+        CREATE TABLE dumped_checksums AS TABLE %1$s.checksums"""
+            .formatted(role));
+    try (Store store = source.openManaged(createOptions, directory)) {
+      store.write(createWrite(6, createOrder(3, "N", 10)));
+    }
+    source.execute(
+        """
+        ALTER TABLE %1$s.orders OWNER TO %1$s; ALTER TABLE %1$s.lines OWNER TO %1$s;
+        CREATE TRIGGER docfed_guard BEFORE INSERT ON %1$s.orders EXECUTE FUNCTION %1$s.refuse_write();
+        CREATE TRIGGER docfed_guard BEFORE INSERT ON %1$s.lines EXECUTE FUNCTION %1$s.refuse_write();
+        SET SESSION AUTHORIZATION %1$s; SET docfed.writer = on; UPDATE %1$s.state SET position = 5"""
+                .formatted(role)
+            + (dumpHasChecksums
+                    ? "; RESET SESSION AUTHORIZATION; GRANT SELECT ON dumped_checksums TO %1$s; SET SESSION AUTHORIZATION %1$s;"
+                        + " DELETE FROM %1$s.checksums; INSERT INTO %1$s.checksums TABLE public.dumped_checksums"
+                    : "; UPDATE %1$s.state SET guarded_tables = array_remove(guarded_tables, '\"%1$s\".checksums')")
+                .formatted(role));
+
+    try (Store store = source.openManaged(createOptions, directory)) {
+      assertThat(source.findIds(store)).containsExactly("2");
+      store.write(createWrite(6, createOrder(3, "N", 10)));
+    }
+    assertThat(releaseAndReadIds(role + "_data")).containsExactly("2", "3");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"documents", "state"})
   void managesOwnersTableThatHasTheNameOfASideTable(String name) {

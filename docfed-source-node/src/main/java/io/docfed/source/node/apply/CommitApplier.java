@@ -1,5 +1,7 @@
 package io.docfed.source.node.apply;
 
+import io.docfed.source.node.baseline.Adoption;
+import io.docfed.source.node.migration.UpgradeRecord;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -23,6 +25,7 @@ import java.util.List;
 
 /** Applies the shard's commits to its store, in order. Used by one thread. */
 public final class CommitApplier {
+  private final ReplicaContext context;
   private final Shard shard;
   private final CommitLog log;
   private final NodeState state;
@@ -41,6 +44,7 @@ public final class CommitApplier {
   /** With canCopyFiles, a replica's copy is tried before an import is generated again. */
   public CommitApplier(
       ReplicaContext context, ExternalRows externalRows, DataExpiry expiry, boolean canCopyFiles) {
+    this.context = context;
     shard = context.shard();
     log = context.log();
     state = context.state();
@@ -129,10 +133,14 @@ public final class CommitApplier {
   private ReplicaEvent reportMissingRows(Commit commit) {
     long number = commit.getNumber();
     externalRows.replicaComparison().setMissingCommit(number);
-    return commit instanceof Commit.Baseline
-        ? new ReplicaEvent.Refused(
-            Code.ROWS_DIFFER.withMessage(externalRows.adoption().describeMissingValues(number)))
-        : new ReplicaEvent.CopyNeeded(number, "imported by commit " + number);
+    if (!(commit instanceof Commit.Baseline baseline)) {
+      return new ReplicaEvent.CopyNeeded(number, "imported by commit " + number);
+    }
+    String missingItems = UpgradeRecord.describeMissingItems(context, baseline);
+    Adoption adoption = externalRows.adoption();
+    return new ReplicaEvent.Refused(
+        Code.ROWS_DIFFER.withMessage(
+            missingItems == null ? adoption.describeMissingValues(number) : adoption.appendRemedy(missingItems)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.docfed.source.node.baseline;
 
+import io.docfed.source.node.migration.UpgradeRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.docfed.commitlog.CommitLog;
@@ -55,8 +56,6 @@ public final class Adoption {
 
   private int acceptedGeneration;
 
-  private boolean isUpgradePending;
-
   public Adoption(
       Shard shard,
       boolean isOnlyReplica,
@@ -106,7 +105,6 @@ public final class Adoption {
         return classifyMismatch(ownChecksum, lastCommit);
       }
     }
-    isUpgradePending = entry.checksum() != null && !commits.isUpgraded(entry.metadata());
     if (entry.checksum() != null) {
       saveChecksum(entry.checksum());
     }
@@ -132,7 +130,7 @@ public final class Adoption {
   private static Entry replaceEntry(
       Shard shard, CommitLog log, Entry entry, String checksum, Deadline deadline) {
     if (entry.checksum() == null) {
-      AdoptionCommits.markUpgraded(shard, log, deadline);
+      UpgradeRecord.markRecorded(shard, log, deadline);
     }
     log.putMetadata(
         ViewRegistry.formatAdoptionKey(shard, entry.generation() + 1),
@@ -156,23 +154,6 @@ public final class Adoption {
     }
   }
 
-  /**
-   * Ends the adoption of a store that has applied every commit. Returns false if it must first
-   * apply another, or wait until the node has read its views.
-   */
-  public boolean tryComplete(long lastCommit) {
-    if (!isUpgradePending) {
-      return true;
-    }
-    // A commit would make the rows of an unattached shard visible.
-    if (state.hidesRows(lastCommit)) {
-      AdoptionCommits.markUpgraded(shard, log, lifetime);
-    } else if (state.showsRows(lastCommit)) {
-      commits.recordUpgrade(acceptedGeneration > 1, lifetime);
-    }
-    return false;
-  }
-
   public String describeMissingValues(long commitNumber) {
     return appendRemedy(
         "its database lacks the values that shard %s adopted at commit %d; restore a later dump or backup"
@@ -188,10 +169,6 @@ public final class Adoption {
   public String appendRemedy(String refusal) {
     return "%s. To accept this database as it stands, run `docfed source rebaseline %s`"
         .formatted(refusal, shard.source());
-  }
-
-  public boolean isUpgradePending() {
-    return isUpgradePending;
   }
 
   /** Returns whether another replica has recorded its rows since this node's were accepted. */
@@ -226,16 +203,11 @@ public final class Adoption {
     }
   }
 
-  public static JournalUpdate addCopyMarker(JournalUpdate update, long position) {
+  /** Marks a store that a copy has filled, or that has matched the checksum of all its rows. */
+  public static JournalUpdate addCopyMarker(JournalUpdate update) {
     Map<String, byte[]> puts = new HashMap<>(update.puts());
     puts.put(JOURNAL_KEY, COPY_MARKER.getBytes(UTF_8));
-    ReplicaComparison.putCopyPosition(puts, position);
     return new JournalUpdate(puts, update.deletes());
-  }
-
-  /** Like {@link #addCopyMarker}, for a store that has matched the checksum of all its rows. */
-  public static JournalUpdate addBaselineMarker(JournalUpdate update) {
-    return addCopyMarker(update, Long.MAX_VALUE);
   }
 
   /** No query has seen the rows of an unattached shard, so its only replica may change them. */
@@ -288,12 +260,7 @@ public final class Adoption {
         data -> {
           String saved = data.readJournalText(JOURNAL_KEY);
           if (!checksum.equals(saved)) {
-            Map<String, byte[]> puts = new HashMap<>(Map.of(JOURNAL_KEY, checksum.getBytes(UTF_8)));
-            // The scan for this checksum has included the rows without a header.
-            if (saved == null && hasNoCommit(data)) {
-              ReplicaComparison.putVerifiedMarker(puts);
-            }
-            data.versions.writeJournal(new JournalUpdate(puts, List.of()));
+            data.versions.writeJournal(new JournalUpdate(Map.of(JOURNAL_KEY, checksum.getBytes(UTF_8)), List.of()));
             data.store.sync();
           }
         });

@@ -44,13 +44,10 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class AdoptionCommits {
-  private static final Logger LOG = LoggerFactory.getLogger(AdoptionCommits.class);
   private static final String IMPORT_ID_PREFIX = "adopt-";
-
-  private static final String UPGRADE_NAME = "upgrade";
-
-  /** Precedes the name of a shard that has no unrecorded values from an earlier release. */
-  private static final String UPGRADED_PREFIX = "upgraded-adoption/";
+  
+  /** The name of the commit with the values that a release of format 1 has adopted. */
+  public static final String UPGRADE_NAME = "upgrade";
 
   /** Ends the id of an edit's import, with the number of its {@linkplain EditAttempts attempt}. */
   private static final Pattern ATTEMPT_SUFFIX = Pattern.compile("-attempt(\\d+)$");
@@ -132,7 +129,7 @@ public final class AdoptionCommits {
     return fields;
   }
 
-  private static List<Field> listFields(List<FragmentView> views) {
+  public static List<Field> listFields(List<FragmentView> views) {
     return views.stream()
         .flatMap(view -> view.fields().stream())
         .filter(field -> !field.equals(Schema.VERSION_FIELD))
@@ -215,78 +212,16 @@ public final class AdoptionCommits {
   }
 
   /** Returns the source's registered views that lack some of its fields. */
-  List<List<FragmentView>> listEarlierViews(Map<String, byte[]> metadata) {
+  public List<List<FragmentView>> listEarlierViews(Map<String, byte[]> metadata) {
     return ViewRegistry.streamDecodedViews(schema, shard.source(), metadata)
         .filter(views -> !listAppendedFields(shard.source(), views).isEmpty())
         .map(SourceViews::views)
         .toList();
   }
 
-  boolean isUpgraded(Map<String, byte[]> metadata) {
-    return metadata.containsKey(UPGRADED_PREFIX + shard.getName());
-  }
-
-  static void markUpgraded(Shard shard, CommitLog log, Deadline deadline) {
-    log.putMetadata(UPGRADED_PREFIX + shard.getName(), new byte[1], deadline);
-  }
-
-  /**
-   * Records the values that an earlier release adopted without a commit, and then calls {@link
-   * #markUpgraded}. Does neither while the store lacks a commit. No replica may be ready meanwhile.
-   *
-   * @param hasReplacedRows whether the shard has adopted other rows after its first ones
-   */
-  void recordUpgrade(boolean hasReplacedRows, Deadline deadline) {
-    Map<String, byte[]> metadata = log.readMetadata(deadline);
-    SourceViews registered = ViewRegistry.findViews(schema, shard.source(), metadata);
-    List<List<Field>> earlierFields =
-        listEarlierViews(metadata).stream().map(AdoptionCommits::listFields).toList();
-    List<Field> keyFields =
-        registered == null ? List.of() : listKeysIfHeadersAreAbsent(registered, deadline);
-    List<Field> fields =
-        listFields(registered == null ? List.of() : registered.views()).stream()
-            .filter(
-                field ->
-                    hasReplacedRows
-                        || keyFields.contains(field)
-                        || earlierFields.stream().anyMatch(earlier -> !earlier.contains(field)))
-            .toList();
-    if (registered != null && !fields.isEmpty()) {
-      commitFenceOnce(UPGRADE_NAME, deadline);
-      if (state.getAppliedCommit() < log.readSnapshot(deadline).getLastCommit(shard)) {
-        return;
-      }
-      try {
-        commitChecksum(UPGRADE_NAME, fields, registered, null, deadline);
-      } catch (StoredValueException e) {
-        // That release did not check an appended column, and the other rows must stay available.
-        LOG.warn(
-            "Cannot record the adopted values of {}, so earlier backups must not be restored: {}",
-            shard,
-            e.getMessage());
-      }
-    }
-    markUpgraded(shard, log, deadline);
-  }
-
-  /**
-   * Returns the collections' key fields if the store has items that are visible without a row in
-   * its part of the header. The backups of earlier releases omit those items.
-   */
-  private List<Field> listKeysIfHeadersAreAbsent(SourceViews views, Deadline deadline) {
-    FragmentView first = views.views().getFirst();
-    if (views.views().size() == 1 || !first.fragment().isHeader() || first.listsAllDocuments()) {
-      return List.of();
-    }
-    ReadOptions options = ReadOptions.createLatest(deadline);
-    boolean hasAllHeaders =
-        storage.call(
-            data ->
-                data.store.count(Selection.of(), options)
-                    == data.store.count(Selection.of(Atom.of(first.fragment())), options));
-    return hasAllHeaders
-        ? List.of()
-        : views.views().stream().skip(1).map(view -> view.fragment().getKeyField()).toList();
+  /** Commits the checksum of the fields in all rows that the views select. */
+  public void commitValues(String name, List<Field> fields, SourceViews views, Deadline deadline) {
+    commitChecksum(name, fields, views, null, deadline);
   }
 
   /** A change that was prepared earlier must not commit during a scan. */
@@ -297,11 +232,11 @@ public final class AdoptionCommits {
     }
   }
 
-  private static boolean isRecorded(Shard recorder, String name, Map<String, byte[]> metadata) {
+  public static boolean isRecorded(Shard recorder, String name, Map<String, byte[]> metadata) {
     return metadata.containsKey(RECORDED_PREFIX + formatImportId(recorder, name));
   }
 
-  private static String formatImportId(Shard recorder, String name) {
+  public static String formatImportId(Shard recorder, String name) {
     return IMPORT_ID_PREFIX + recorder.getName() + "-" + name;
   }
 

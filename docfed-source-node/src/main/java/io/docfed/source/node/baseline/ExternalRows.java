@@ -1,5 +1,6 @@
 package io.docfed.source.node.baseline;
 
+import io.docfed.source.node.migration.ReplicaComparison;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
@@ -37,7 +38,7 @@ public record ExternalRows(
         poll,
         versions,
         new ReplacedRows(log, storage, versions, context.lifetime()),
-        new ReplicaComparison(shard, log, storage, poll));
+        new ReplicaComparison(shard, storage, poll));
   }
 
   /** Answers the questions of the other replicas. */

@@ -1,5 +1,6 @@
 package io.docfed.source.node.migration;
 
+import java.util.Map;
 import io.docfed.model.change.Snapshot;
 import io.docfed.source.client.StatusReason;
 import io.docfed.source.client.StatusReason.Code;
@@ -13,28 +14,38 @@ import org.jspecify.annotations.Nullable;
 public final class UpgradeCheck {
   private final ReplicaContext context;
   private final ExternalRows externalRows;
+  private final UpgradeRecord record;
 
   public UpgradeCheck(ReplicaContext context, ExternalRows externalRows) {
     this.context = context;
     this.externalRows = externalRows;
+    record = new UpgradeRecord(context, externalRows.commits());
   }
 
   /** Returns why the store, which has applied head, may not answer yet, or null. */
   public @Nullable StatusReason findRefusal(Snapshot head) {
-    Adoption adoption = externalRows.adoption();
-    // The checksum of a forced adoption includes the rows without a header.
-    if (!completeForcedAdoption()) {
-      String refusal =
-          externalRows
-              .replicaComparison()
-              .findRefusal(head, adoption.isUpgradePending(), context.lifetime());
-      if (refusal != null) {
-        return Code.AWAITING_REPLICA.withMessage(adoption.appendRemedy(refusal));
-      }
+    if (!StoredMapping.hasManagedDatabase(context.shard())) {
+      return null;
     }
-    return adoption.tryComplete(head.getLastCommit(context.shard()))
-        ? null
-        : Code.ADOPTING.withMessage("it is recording the rows that it has adopted");
+    // The checksum of a forced adoption includes the rows without a header.
+    boolean wasForced = completeForcedAdoption();
+    Map<String, byte[]> metadata = context.log().readMetadata(context.lifetime());
+    if (!record.isPending(metadata)) {
+      return null;
+    }
+    String refusal =
+        wasForced ? null : externalRows.replicaComparison().findRefusal(head, context.lifetime());
+    if (refusal != null) {
+      return Code.AWAITING_REPLICA.withMessage(externalRows.adoption().appendRemedy(refusal));
+    }
+    long lastCommit = head.getLastCommit(context.shard());
+    // A commit would make the rows of an unattached shard visible.
+    if (wasForced || context.state().hidesRows(lastCommit)) {
+      UpgradeRecord.markRecorded(context.shard(), context.log(), context.lifetime());
+    } else if (context.state().showsRows(lastCommit)) {
+      record.tryRecordValues(metadata);
+    }
+    return Code.ADOPTING.withMessage("it is recording the rows that it has adopted");
   }
 
   /**
@@ -43,10 +54,7 @@ public final class UpgradeCheck {
    */
   private boolean completeForcedAdoption() {
     long fence =
-        StoredMapping.hasManagedDatabase(context.shard())
-            ? ForcedAdoptions.findLastFence(
-                context.shard(), context.log().readMetadata(context.lifetime()))
-            : 0;
+        ForcedAdoptions.findLastFence(context.shard(), context.log().readMetadata(context.lifetime()));
     if (fence != 0) {
       context
           .storage()

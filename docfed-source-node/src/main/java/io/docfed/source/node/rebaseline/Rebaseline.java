@@ -1,5 +1,6 @@
 package io.docfed.source.node.rebaseline;
 
+import io.docfed.source.node.migration.UpgradeRecord;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
@@ -136,6 +137,7 @@ public final class Rebaseline {
         Adoption.replaceInitialRows(storage, log, deadline);
       } else {
         commitBaseline(store, report);
+        UpgradeRecord.markRecorded(shard, log, deadline);
       }
     }
   }

@@ -150,7 +150,7 @@ public final class ReplacedRows {
     data.versions.apply(
         baseline.getNumber(),
         List.of(),
-        Adoption.addBaselineMarker(
+        Adoption.addCopyMarker(
             ShardData.advanceTo(baseline.position(), List.of(Rebaseline.LOST_COMMIT_KEY))));
     data.store.sync();
   }

@@ -294,7 +294,7 @@ public final class ShardStorage implements AutoCloseable {
         position.number(),
         formatCopyId(position),
         Adoption.addCopyMarker(
-            ShardData.advanceTo(position, List.of(ATTACHING_COPY_KEY)), position.number()));
+            ShardData.advanceTo(position, List.of(ATTACHING_COPY_KEY))));
   }
 
   private static String formatCopyId(LogPosition position) {

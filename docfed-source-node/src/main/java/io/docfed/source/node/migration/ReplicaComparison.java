@@ -1,5 +1,7 @@
-package io.docfed.source.node.baseline;
+package io.docfed.source.node.migration;
 
+import io.docfed.source.node.baseline.AdoptionPoll;
+import io.docfed.source.node.baseline.Adoption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
@@ -36,22 +38,15 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the databases that an earlier release filled from a copy or a backup, which omitted the
- * items without a header. Such a database has a subset of the original's items at every snapshot,
- * so the replicas compare their item counts. A checksum in the log would also refuse a backup when
- * no replica has those items any more.
- *
- * <p>A store is <i>verified</i> once it has passed, and is not compared again. Only the route runs
- * outside the log follower's thread.
+ * Selects the replica whose items {@link UpgradeRecord} records. A database that format 1 has filled
+ * from a copy or a backup has a subset of the original's items at every snapshot, so the replicas
+ * compare their item counts. Only the route runs outside the replica's thread.
  */
 public final class ReplicaComparison {
-  /** Holds the position of the copy that filled the store, or {@link #VERIFIED_POSITION}. */
+  /** Format 2 wrote {@link #VERIFIED_VALUE} here once it had scanned or compared the store. */
   private static final String JOURNAL_KEY = "verified-position";
 
-  private static final long VERIFIED_POSITION = Long.MAX_VALUE;
-
-  /** Precedes the name of an upgraded shard. All copies from this fence on include every item. */
-  private static final String FENCE_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "upgrade-fence/";
+  private static final String VERIFIED_VALUE = Long.toString(Long.MAX_VALUE);
 
   private static final int PAGE_SIZE = 4096;
 
@@ -83,7 +78,6 @@ public final class ReplicaComparison {
   private record Difference(ShardData data, String description) {}
 
   private final Shard shard;
-  private final CommitLog log;
   private final ShardStorage storage;
   private final AdoptionPoll poll;
   private final List<Integer> collectionIndexes;
@@ -92,9 +86,8 @@ public final class ReplicaComparison {
   private @Nullable Scan lastScan;
   private @Nullable Difference difference;
 
-  public ReplicaComparison(Shard shard, CommitLog log, ShardStorage storage, AdoptionPoll poll) {
+  public ReplicaComparison(Shard shard, ShardStorage storage, AdoptionPoll poll) {
     this.shard = shard;
-    this.log = log;
     this.storage = storage;
     this.poll = poll;
     collectionIndexes =
@@ -102,16 +95,6 @@ public final class ReplicaComparison {
             .filter(view -> !view.fragment().isHeader())
             .map(view -> view.fragment().index())
             .toList();
-  }
-
-  /** Adds the journal record of a store that a copy at position fills. */
-  static void putCopyPosition(Map<String, byte[]> puts, long position) {
-    puts.put(JOURNAL_KEY, Long.toString(position).getBytes(UTF_8));
-  }
-
-  /** Adds the journal record of a store that needs no comparison. */
-  static void putVerifiedMarker(Map<String, byte[]> puts) {
-    putCopyPosition(puts, VERIFIED_POSITION);
   }
 
   public void addRoutes(Routes routes) {
@@ -132,44 +115,21 @@ public final class ReplicaComparison {
     missingCommit = commitNumber;
   }
 
-  /**
-   * Returns why the store, which has applied head, may not answer, or null.
-   *
-   * @param isUpgradePending whether no replica has been ready since an earlier release ran
-   */
-  public @Nullable String findRefusal(Snapshot head, boolean isUpgradePending, Deadline deadline) {
-    if (poll.isOnlyReplica()
-        || !shard.source().store().getProperties().hasExternalDatabase()
-        || !shard.source().views().getFirst().fragment().isHeader()
-        || collectionIndexes.isEmpty()) {
+  /** Returns why the store, which has applied head, may lack items that a replica has, or null. */
+  @Nullable String findRefusal(Snapshot head, Deadline deadline) {
+    if (poll.isOnlyReplica() || !UpgradeRecord.holdsHeaderAndItems(shard.source().views())) {
       return null;
     }
-    if (isUpgradePending && readFenceNumber(deadline) == 0) {
-      log.putMetadata(
-          FENCE_PREFIX + shard.getName(), Longs.toByteArray(log.commitFence(deadline)), deadline);
-    }
-    long fenceNumber = readFenceNumber(deadline);
     ShardData data = storage.call(current -> current);
-    if (isVerified(data, fenceNumber)) {
+    if (VERIFIED_VALUE.equals(data.readJournalText(JOURNAL_KEY))) {
       return null;
     }
-    String refusal =
-        difference != null && difference.data().equals(data)
-            ? difference.description()
-            : compareItemCounts(
-                data,
-                new Request(head.number(), head.getLastCommit(shard), collectionIndexes),
-                deadline);
-    if (refusal == null) {
-      Map<String, byte[]> puts = new HashMap<>();
-      putVerifiedMarker(puts);
-      data.versions.writeJournal(new JournalUpdate(puts, List.of()));
-      data.store.sync();
-    }
-    return refusal;
+    return difference != null && difference.data().equals(data)
+        ? difference.description()
+        : compareItemCounts(
+            data, new Request(head.number(), head.getLastCommit(shard), collectionIndexes), deadline);
   }
 
-  /** The store passes if it equals one verified replica, or if no replica has more items. */
   private @Nullable String compareItemCounts(ShardData data, Request request, Deadline deadline) {
     long itemCount = countItems(data, request, deadline);
     String refusal = null;
@@ -186,21 +146,13 @@ public final class ReplicaComparison {
                 .formatted(replica.name());
         continue;
       }
-      if (response.getRemaining() == 0) {
-        continue;
-      }
-      boolean isReplicaVerified = response.readBoolean();
-      long replicaItemCount = response.readVarLong();
-      if (isReplicaVerified && replicaItemCount == itemCount) {
-        return null;
-      }
-      if (isReplicaVerified || replicaItemCount > itemCount) {
+      if (response.getRemaining() > 0 && response.readVarLong() > itemCount) {
         // Clients see the description, so it omits the counts.
         difference =
             new Difference(
                 data,
-                "its database has %s items than that of %s, and the copies and backups of earlier releases omit rows without a header; to copy that replica, stop this node and give it an empty database and directory"
-                    .formatted(itemCount < replicaItemCount ? "fewer" : "more", replica.name()));
+                "its database has fewer items than that of %s, and the copies and backups of earlier releases omit rows without a header; to copy that replica, stop this node and give it an empty database and directory"
+                    .formatted(replica.name()));
         return difference.description();
       }
     }
@@ -208,7 +160,6 @@ public final class ReplicaComparison {
   }
 
   private byte[] answerRequest(Request request, Deadline deadline) {
-    long fenceNumber = readFenceNumber(deadline);
     Adoption.Result result = adoptionResult;
     return storage.call(
         data -> {
@@ -225,21 +176,9 @@ public final class ReplicaComparison {
                 "the store of %s cannot answer %s yet".formatted(shard, request));
           }
           ByteWriter output = new ByteWriter();
-          output.writeBoolean(isVerified(data, fenceNumber));
           output.writeVarLong(countItems(data, request, deadline));
           return output.toByteArray();
         });
-  }
-
-  /** Returns 0 if the shard was not upgraded. */
-  private long readFenceNumber(Deadline deadline) {
-    byte[] number = log.readMetadata(deadline).get(FENCE_PREFIX + shard.getName());
-    return number == null ? 0 : Longs.fromByteArray(number);
-  }
-
-  private static boolean isVerified(ShardData data, long fenceNumber) {
-    return Long.parseLong(Objects.requireNonNullElse(data.readJournalText(JOURNAL_KEY), "0"))
-        >= fenceNumber;
   }
 
   private synchronized long countItems(ShardData data, Request request, Deadline deadline) {

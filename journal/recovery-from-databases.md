@@ -1,0 +1,52 @@
+# Recovering from the databases after the loss of the commit log
+
+## The problem
+
+docfed's disks are lost, and the managed databases are intact. They are newer than any backup. `restore --all --except` reported success, and their nodes stayed `recovering`, because the restored log lacked their position. The only procedure that kept them, a forced adoption, replayed the backup's amendments over them: an order that was `RELEASED` with one payment became `HELD` with one payment.
+
+Keeping a database is a rebaseline. The hard part is to know, without the log, that the databases hold whole commits. Each applies its part of a commit on its own, after the acknowledgement, and an operator may also supply an older dump of one.
+
+## Invariants
+
+1. Without `--accept-doubts`, every commit is at all of its shards or at none once the cluster is ready.
+2. The owners' rows are not written, unless a database is empty and is filled from the backup.
+3. No version or snapshot of the lost history is accepted afterwards.
+4. A refusal fills no directory. The command succeeds only when the nodes are ready.
+
+## Options for the proof
+
+Only the last was built. The others were rejected by reasoning, not by measurement.
+
+| Option | Result |
+|---|---|
+| Equal positions | A shard's position is its own last commit, so positions nearly always differ. The command would always ask, and operators would always accept. |
+| No header version above the other shard's position | Sound, but every amendment of a header alone is a doubt, and drops leave no version. |
+| No undecided intent | Precise for a crash. It misses an older dump and an embedded source from the backup, which never saw the intent. |
+| A vector of all shards' last commits in the position record | Precise, but each write stores a record that grows with the cluster. |
+| **For each pair of shards, the last commit that changed both** | Chosen. A shard applies in order, so equal records prove equal shared commits. The records hold the log's chained checksum, so equal numbers of two histories differ. |
+
+The log sends a follower the names of a commit's other shards, and an external store puts one journal record for each, in the statement that already writes its position. Embedded stores keep none, because they are lost with the log. The cost for an amendment was not measured.
+
+Records begin at a copy, a baseline or the upgrade, and the store notes that position. A pair without a record agrees only if the other shard has reached it. That can be a false doubt, until their next shared commit or the next backup.
+
+Two further doubts need no pair. An undecided intent may be an acknowledged amendment that no shard has applied. And a database that is more than 2^36 commits ahead of the backup comes from another restore, so it need not contain the backup's commits.
+
+## States
+
+| State | On disk | Next |
+|---|---|---|
+| Lost | no log directory | compare; refuse or fill |
+| Filling | `restoring` in each filled directory, so no node starts | repeat from the comparison |
+| Filled | `recovery-step` in each node's directory | start the log, and rebaseline each newer database |
+| Rebaselined | that node's step is `START` | start all, wait until ready, delete the steps |
+
+Without a backup, the new log starts with an open gap, like a restored one. A log that began at 1 would reach the lost versions again.
+
+## Tests
+
+`AgreementCheck` does no I/O. `AgreementCheckTest` runs it on 40,000 seeded losses, with old dumps, lost stores and records that began at a copy. With complete records it doubts exactly the torn ones, and otherwise at least those. Ignoring where the records began, as an injected defect, is found. `RecoveryTest` runs the command on PostgreSQL and MongoDB.
+
+## Not done
+
+- An intent holds its whole change, so a commit that one shard has applied could be completed at the others. The intent does not say which commit it belongs to, and an aborted attempt looks the same.
+- Replicas share one URL, so one machine cannot compare them. The first replica's database is kept, and that is reported as a doubt.
