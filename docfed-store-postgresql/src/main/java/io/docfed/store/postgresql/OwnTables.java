@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import io.docfed.store.postgresql.migration.RestoredEarlierTables;
 import com.google.common.hash.Hashing;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.DataType;
@@ -33,7 +34,15 @@ final class OwnTables {
 
   /** Also moves the tables that an earlier release created in the role's side schema. */
   static void createMissing(Connection connection, PostgresSettings settings) throws SQLException {
+    RestoredEarlierTables restored =
+        new RestoredEarlierTables(
+            settings.sideSchema(),
+            SearchPath.getFallbackSchema(settings),
+            List.of(WriteGuard.GUARD_TRIGGER, WriteGuard.ROW_TRIGGER));
     for (FragmentMapping mapping : settings.mappings()) {
+      if (restored.tryRenameHidingTable(connection, mapping.name())) {
+        SearchPath.formatSetting(settings).execute(connection);
+      }
       CatalogTable table = CatalogTable.find(connection, mapping.name());
       String sqlName = CatalogTable.quoteTableName(mapping.name());
       boolean isQualified = mapping.name().contains(".");

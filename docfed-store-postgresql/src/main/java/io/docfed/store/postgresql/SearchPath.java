@@ -60,7 +60,7 @@ final class SearchPath {
   /**
    * Returns the quoted schema for tables that would otherwise be in a side schema, or have none.
    */
-  private static String getFallbackSchema(PostgresSettings settings) {
+  static String getFallbackSchema(PostgresSettings settings) {
     return settings.sideSchema().replaceFirst("\"$", "_data\"");
   }
 
