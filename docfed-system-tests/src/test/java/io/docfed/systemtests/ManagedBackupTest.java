@@ -191,7 +191,9 @@ class ManagedBackupTest {
     cluster.runCommand("cluster", "stop", "shop").requireSuccess();
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes/shop"));
     createEmptyDatabase();
-    cluster.runCommand("restore", "--from", backup.toString(), "shop").requireSuccess();
+    Commands.Result result = cluster.runCommand("restore", "--from", backup.toString(), "shop");
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.standardError()).contains("cannot become ready", "source rebaseline shop");
     cluster.runCommand("cluster", "start", "shop").requireSuccess();
 
     Polling.waitUntil(

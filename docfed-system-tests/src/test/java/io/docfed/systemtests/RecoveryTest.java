@@ -89,6 +89,8 @@ class RecoveryTest {
     long sharedCommit = addPayment(1, 1);
     long lastCommit = amendOrder(2, "{\"drop\": true}");
     JsonNode expected = readOrders();
+    String discardedBackup = cluster.resolvePath("discarded").toString();
+    cluster.runCommand("backup", "--output", discardedBackup).requireSuccess();
     deleteNodes();
 
     assertThat(runFailing("restore", "--all", "--from", backup, "--except", "shop,treasury"))
@@ -101,6 +103,9 @@ class RecoveryTest {
     cluster.runCommand("recover", "--from", backup).requireSuccess();
 
     assertRecovered(expected, sharedCommit);
+    cluster.runCommand("cluster", "stop", "archive").requireSuccess();
+    assertThat(runFailing("restore", "--from", discardedBackup, "archive"))
+        .contains("the commit log lacks the backup's commit " + lastCommit);
   }
 
   @Test

@@ -97,6 +97,11 @@ final class DatabaseSurvey {
             .toList();
     List<NodeConfig> localReplicas =
         replicas.stream().filter(cluster.getLocalNodes()::contains).toList();
+    if (shard.source().isLive()) {
+      result.findings().add(shard.getName() + ": its mirror follows its owner's database again");
+      result.restoredNodes().addAll(hasBackup ? localReplicas : List.of());
+      return;
+    }
     if (!shard.source().store().getProperties().hasExternalDatabase()) {
       addLostStore(shard, localReplicas, "its embedded store is lost");
       return;

@@ -1,5 +1,6 @@
 package io.docfed.cli.backup;
 
+import io.docfed.cli.node.NodeDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
@@ -85,21 +86,26 @@ public final class RestoreCommand implements Callable<Integer> {
         RestoreTargets.checkClusterIsStopped(config, "--all");
       }
       List<NodeConfig> keptNodes = new ArrayList<>(listNamedNodes(cluster, excludedNames));
-      try (RestoreTargets targets =
-          new RestoreTargets(
-              cluster,
-              restoresAllNodes
-                  ? RestoreTargets.listLocalNodes(cluster)
-                  : listNamedNodes(cluster, nodeNames))) {
+      List<NodeConfig> nodes =
+          new ArrayList<>(restoresAllNodes ? RestoreTargets.listLocalNodes(cluster) : listNamedNodes(cluster, nodeNames));
+      nodes.removeAll(keptNodes);
+      try (RestoreTargets targets = new RestoreTargets(cluster, nodes);
+          RunningLogCheck logCheck = restoresAllNodes ? null : RunningLogCheck.connect(cluster)) {
         targets.claimLogDirectories();
         List<ShardRestore> shards = selectShards(context, targets, keptNodes);
         ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::checkTarget);
-        checkKeptNodes(config, backup, targets, keptNodes);
+        checkKeptNodes(cluster, backup, targets, keptNodes);
+        if (logCheck != null) {
+          logCheck.checkPositions(shards);
+        }
         if (restoresAllNodes) {
           targets.deleteDefinitionFiles();
         }
         Progress progress = new Progress("restore");
         int nodeCount = targets.fillNodes(backup.getLogFile(), shards, progress);
+        if (logCheck != null) {
+          logCheck.checkBaselines(shards);
+        }
         progress.finish(nodeCount + " nodes at snapshot " + snapshot + "; start them now");
       }
     }
@@ -127,9 +133,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     List<ShardRestore> shards = new ArrayList<>();
     for (NodeConfig node : targets.listNodes(Topology.Role.SOURCE)) {
-      if (!keptNodes.contains(node)) {
-        shards.add(new ShardRestore(context, node, targets.getDirectory(node)));
-      }
+      shards.add(new ShardRestore(context, node, targets.getDirectory(node)));
     }
     ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::verifyFile);
     Schema schema = context.config().federation().getSchema();
@@ -149,7 +153,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** A node never becomes ready with a commit that the restored log lacks. */
   private static void checkKeptNodes(
-      ClusterConfig config, BackupDirectory backup, RestoreTargets targets, List<NodeConfig> nodes)
+      LocalCluster cluster, BackupDirectory backup, RestoreTargets targets, List<NodeConfig> nodes)
       throws IOException {
     if (nodes.isEmpty()) {
       return;
@@ -157,8 +161,8 @@ public final class RestoreCommand implements Callable<Integer> {
     try (BackupLog log = new BackupLog(backup, targets.getScratchDirectory())) {
       List<String> newerStores = new ArrayList<>();
       for (NodeConfig node : nodes) {
-        LogPosition position =
-            findPosition(config, node, targets.getDirectory(node).getDataDirectory());
+        Path directory = cluster.getDirectory().getNodeDirectory(node.getName());
+        LogPosition position = findPosition(cluster.getConfig(), node, NodeDirectory.resolveDataDirectory(directory));
         if (position != null && !log.containsPosition(position)) {
           newerStores.add(node.getName() + " holds commit " + position.number());
         }

@@ -1,5 +1,6 @@
 package io.docfed.cli.backup;
 
+import io.docfed.commitlog.LogPosition;
 import io.docfed.cli.backup.migration.HeaderlessItems;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
@@ -55,6 +56,18 @@ final class ShardRestore {
 
   NodeConfig getNode() {
     return node;
+  }
+
+  Shard getShard() {
+    return shard;
+  }
+
+  LogPosition readPosition() throws IOException {
+    return ShardBackup.readPosition(file, shard);
+  }
+
+  ShardStorage createStorage() {
+    return new ShardStorage(schema, shard, directory.getDataDirectory());
   }
 
   /** Throws unless the backup's file is intact. */

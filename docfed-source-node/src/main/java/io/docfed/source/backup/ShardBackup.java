@@ -79,6 +79,12 @@ public final class ShardBackup {
     }
   }
 
+  public static LogPosition readPosition(Path file, Shard shard) throws IOException {
+    try (Reader reader = new Reader(file)) {
+      return reader.readPosition(shard);
+    }
+  }
+
   /** The ids of a file's documents, in ascending order. */
   public abstract static class IdIterator extends AbstractIterator<DocumentId> implements Closeable {}
 

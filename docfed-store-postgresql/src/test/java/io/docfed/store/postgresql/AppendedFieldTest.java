@@ -80,6 +80,24 @@ class AppendedFieldTest extends ManagedFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE orders ADD CHECK (memo IS NOT NULL)",
+        "CREATE DOMAIN required AS text NOT NULL; ALTER TABLE orders ALTER memo TYPE required"
+      })
+  void insertThatPrecedesAnEmptyFieldTakesTheDefaultIfNullIsRefused(String constraint) {
+    source.execute(constraint);
+    TestSource wider = appendField("memo", "VARCHAR");
+    try (Store store = wider.openManaged("", directory)) {
+      store.setEmptyFields(Set.of(wider.schema.getHeader().fields().getLast()));
+      store.write(createWrite(5, createOrder(2, "N", 10)));
+      stageAndCheck(store, "replayed", createImport(3, "N", 10));
+      store.write(new StoreWrite(6, List.of(), "replayed", Map.of(), List.of(), true));
+      assertThat(wider.readValues(store, "memo")).containsExactly("kept", "new", "new");
+    }
+  }
+
   @Test
   void changeThatPrecedesAConstantFieldIsReplayed() {
     TestSource wider = appendField("memo", "VARCHAR");

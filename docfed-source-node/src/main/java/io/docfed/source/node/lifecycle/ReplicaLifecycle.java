@@ -1,5 +1,6 @@
 package io.docfed.source.node.lifecycle;
 
+import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.model.Deadline;
@@ -161,7 +162,10 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
     String message = String.valueOf(failure.getMessage());
     if (failure instanceof LogDivergedException) {
       applier.recordFailure(failure);
-      return new ReplicaEvent.LogDiverged(message);
+      return new ReplicaEvent.LogDiverged(
+          StoredMapping.hasManagedDatabase(shard)
+              ? message + ". If the commit log was lost, stop the cluster, move its nodes' directories away, and run `docfed recover`"
+              : message);
     }
     if (failure.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE
         || failure.getCode() == ErrorCode.TIMEOUT) {

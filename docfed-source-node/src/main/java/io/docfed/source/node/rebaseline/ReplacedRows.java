@@ -58,7 +58,37 @@ public final class ReplacedRows {
     shard = storage.getShard();
   }
 
+  /**
+   * Returns the shard's last replacing baseline after position, unless the closed store has its
+   * rows.
+   */
+  public static Commit.@Nullable Baseline findUnmatchedBaseline(
+      CommitLog log, ShardStorage storage, LogPosition position) {
+    Shard shard = storage.getShard();
+    if (!StoredMapping.hasManagedDatabase(shard)) {
+      return null;
+    }
+    Deadline deadline = Deadline.createUnlimited();
+    long lastCommit = log.readSnapshot(deadline).getLastCommit(shard);
+    Commit.Baseline last =
+        (Commit.Baseline)
+            Iterables.getLast(
+                Iterables.filter(
+                    new ShardCommits(log, shard, position, lastCommit, deadline),
+                    commit -> replacesRows(shard, commit)),
+                null);
+    if (last == null) {
+      return null;
+    }
+    storage.reopen();
+    return storage.call(data -> hasRows(storage, data.store, last, deadline)) ? null : last;
+  }
+
   public boolean replacesRows(Commit commit) {
+    return replacesRows(shard, commit);
+  }
+
+  private static boolean replacesRows(Shard shard, Commit commit) {
     return RebaselineManifest.find(commit) != null || ForcedAdoptions.findFence(shard, commit) != 0;
   }
 
@@ -120,7 +150,7 @@ public final class ReplacedRows {
             return false;
           }
           scanListener.run();
-          if (!hasRows(data.store, baseline)) {
+          if (!hasRows(storage, data.store, baseline, lifetime)) {
             mismatch = candidate;
             return false;
           }
@@ -129,11 +159,11 @@ public final class ReplacedRows {
         });
   }
 
-  private boolean hasRows(Store store, Commit.Baseline baseline) {
+  private static boolean hasRows(ShardStorage storage, Store store, Commit.Baseline baseline, Deadline lifetime) {
     RebaselineManifest manifest = RebaselineManifest.find(baseline);
     if (manifest == null) {
       return ForcedAdoptions.hasValues(
-          store, storage.getSchema(), shard.source(), baseline, lifetime);
+          store, storage.getSchema(), storage.getShard().source(), baseline, lifetime);
     }
     SourceViews views = SourceViews.decode(storage.getSchema(), manifest.encodedViews());
     return views != null
