@@ -70,7 +70,11 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
 
   private final ManagedTables tables;
 
+  private volatile Set<Field> requestedEmptyFields = Set.of();
+
+  /** Those of requestedEmptyFields whose columns accept NULL. The others take their defaults. */
   private volatile Set<Field> emptyFields = Set.of();
+
   private volatile boolean suspendsTriggers;
   private volatile long position;
   private volatile long importPosition;
@@ -675,7 +679,10 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
 
   @Override
   public void setEmptyFields(Set<Field> fields) {
-    emptyFields = fields;
+    if (!fields.equals(requestedEmptyFields)) {
+      emptyFields = writer.commit(connection -> NullCheck.removeRefusingFields(connection, settings, tables.list(), fields));
+      requestedEmptyFields = fields;
+    }
   }
 
   /** Uses the pool, because a lock timeout would end the writer's session. */
