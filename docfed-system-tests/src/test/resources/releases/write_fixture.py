@@ -68,7 +68,9 @@ def create_order(order_id: int, item_count: int, federation_text: str) -> Json:
     generator = random.Random(order_id)
     optional_collections = {
         "payments": [{"reference": f"R-{index}", "amount": f"{order_id}.25"} for index in range(order_id % 3)],
-        "attachments": [{"name": "invoice", "scanned": "2026-03-01"}, {"name": "photo", "scanned": None}][: order_id % 4],
+        "attachments": [{"name": "invoice", "scanned": "2026-03-01"}, {"name": "photo", "scanned": None}][
+            : order_id % 4
+        ],
     }
     return {
         **{name: items for name, items in optional_collections.items() if f"  {name}:" in federation_text},

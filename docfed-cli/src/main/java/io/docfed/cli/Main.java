@@ -1,9 +1,9 @@
 package io.docfed.cli;
 
-import io.docfed.cli.backup.RecoverCommand;
 import com.google.common.base.Throwables;
 import io.docfed.benchmark.history.HistoryCommand;
 import io.docfed.cli.backup.BackupCommand;
+import io.docfed.cli.backup.RecoverCommand;
 import io.docfed.cli.backup.RestoreCommand;
 import io.docfed.cli.bench.BenchCommand;
 import io.docfed.cli.cluster.ClusterCommand;

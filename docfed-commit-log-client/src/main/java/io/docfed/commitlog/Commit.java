@@ -60,7 +60,8 @@ public sealed interface Commit {
   }
 
   /** A user's changes to one or more documents. */
-  record Transaction(LogPosition position, Instant time, List<Amendment> amendments, Set<String> otherShardNames)
+  record Transaction(
+      LogPosition position, Instant time, List<Amendment> amendments, Set<String> otherShardNames)
       implements DocumentChanges {
     public Transaction(LogPosition position, Instant time, List<Amendment> amendments) {
       this(position, time, amendments, Set.of());
@@ -108,9 +109,15 @@ public sealed interface Commit {
       Instant time,
       String importId,
       Map<String, byte[]> manifestsByShard,
-      IdRange idBounds, Set<String> otherShardNames)
+      IdRange idBounds,
+      Set<String> otherShardNames)
       implements Commit {
-    public Import(LogPosition position, Instant time, String importId, Map<String, byte[]> manifestsByShard, IdRange idBounds) {
+    public Import(
+        LogPosition position,
+        Instant time,
+        String importId,
+        Map<String, byte[]> manifestsByShard,
+        IdRange idBounds) {
       this(position, time, importId, manifestsByShard, idBounds, Set.of());
     }
 

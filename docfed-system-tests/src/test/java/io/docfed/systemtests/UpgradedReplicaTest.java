@@ -1,6 +1,5 @@
 package io.docfed.systemtests;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -19,6 +18,7 @@ import io.docfed.systemtests.fixture.Rebaselines;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,9 +57,7 @@ class UpgradedReplicaTest {
     federation.stopSource("shop");
     server.execute("copy", "SET docfed.writer = on; DELETE FROM items WHERE id = 99");
     for (String database : List.of("original", "copy")) {
-      server.execute(
-          database,
-          "SET docfed.writer = on; DELETE FROM docfed.checksums");
+      server.execute(database, "SET docfed.writer = on; DELETE FROM docfed.checksums");
     }
     server.execute("postgres", "CREATE DATABASE backup TEMPLATE copy");
     server.execute("postgres", "CREATE DATABASE dump TEMPLATE original");

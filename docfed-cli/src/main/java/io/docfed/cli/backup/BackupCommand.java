@@ -123,7 +123,10 @@ public final class BackupCommand implements Callable<Integer> {
             message
                 + "; back up each such database with its own tools, and pass --mapped-fields-only");
       }
-      System.err.println("warning: " + message + ". A restore fills them with their defaults, which each NOT NULL column then needs");
+      System.err.println(
+          "warning: "
+              + message
+              + ". A restore fills them with their defaults, which each NOT NULL column then needs");
     }
     return namesByShard;
   }

@@ -1,14 +1,14 @@
 package io.docfed.cli.backup;
 
-import io.docfed.model.config.FederationLoader;
-import io.docfed.model.config.FederationChange;
-import io.docfed.cli.node.ClusterConfig;
-import com.google.common.primitives.Ints;
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Ints;
 import io.docfed.cli.io.CommandException;
+import io.docfed.cli.node.ClusterConfig;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.config.FederationChange;
+import io.docfed.model.config.FederationLoader;
 import io.docfed.storage.DataFormat;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
@@ -18,7 +18,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +69,13 @@ record BackupDirectory(Path path) {
         (shard, names) -> unmapped.setProperty(UNMAPPED_PREFIX + shard.getName(), names));
     StringWriter text = new StringWriter();
     text.write(
-        "format=" + DataFormat.VERSION + "\nsnapshot=" + snapshot + "\ntime=" + Instant.now() + "\n");
+        "format="
+            + DataFormat.VERSION
+            + "\nsnapshot="
+            + snapshot
+            + "\ntime="
+            + Instant.now()
+            + "\n");
     for (Source source : federation.getSources()) {
       text.write(
           "shards."

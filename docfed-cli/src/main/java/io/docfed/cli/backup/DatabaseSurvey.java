@@ -140,7 +140,8 @@ final class DatabaseSurvey {
       result.restoredNodes().addAll(localNodes);
       comparedNames.add(shard.getName());
     } else {
-      addDoubt(shard.getName(), cause + ", and without a backup all documents lack their rows there");
+      addDoubt(
+          shard.getName(), cause + ", and without a backup all documents lack their rows there");
     }
   }
 
@@ -181,7 +182,9 @@ final class DatabaseSurvey {
                 .formatted(
                     name,
                     state.position().number(),
-                    !hasBackup ? "" : isNewer ? ", which the backup lacks" : ", which the backup has"));
+                    !hasBackup
+                        ? ""
+                        : isNewer ? ", which the backup lacks" : ", which the backup has"));
   }
 
   private void compareDatabases() {
@@ -201,7 +204,8 @@ final class DatabaseSurvey {
           if (!ids.isEmpty()) {
             addDoubt(
                 name,
-                "the commits after %d have changed at least %s".formatted(afterNumber, formatIds(ids)));
+                "the commits after %d have changed at least %s"
+                    .formatted(afterNumber, formatIds(ids)));
           }
         });
   }
@@ -213,7 +217,8 @@ final class DatabaseSurvey {
               .formatted(part.number(), part.otherShardName(), part.afterNumber());
       case Doubt.UnrecordedCommits unrecorded ->
           "it has no record of whether its commits up to %d have changed %s, which has none after %d"
-              .formatted(unrecorded.number(), unrecorded.otherShardName(), unrecorded.afterNumber());
+              .formatted(
+                  unrecorded.number(), unrecorded.otherShardName(), unrecorded.afterNumber());
       case Doubt.PartialCommit partial -> "it holds only a part of commit " + partial.number();
       case Doubt.OtherHistory other ->
           "its commit %d is from another restore of the cluster than the backup, so it may lack commits of the backup"

@@ -85,7 +85,9 @@ final class PendingRecovery {
     try (NodeDirectory directory = NodeDirectory.open(getNodeDirectory(node), config, node);
         CommitLog log =
             CommitLogs.connect(
-                config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
+                config.federation(),
+                config.getTopology(),
+                cluster.getConnection().getTransport())) {
       new Rebaseline(config.federation(), shard, directory.getDataDirectory(), log)
           .accept(
               Rebaseline.RequestSink.NONE,

@@ -64,7 +64,8 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--no-start",
-      description = "Start no node. On many machines, run this on each, and then repeat it without.")
+      description =
+          "Start no node. On many machines, run this on each, and then repeat it without.")
   private boolean skipsStart;
 
   @Mixin private RestoreOptions options = new RestoreOptions();
@@ -96,17 +97,20 @@ public final class RecoverCommand implements Callable<Integer> {
 
   private LocalCluster openCluster(@Nullable BackupDirectory backup) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(dataDirectory.getPath());
-    Path file = federationFile != null || backup == null ? federationFile : backup.getFederationFile();
+    Path file =
+        federationFile != null || backup == null ? federationFile : backup.getFederationFile();
     if (directory.holdsCluster()) {
       if (federationFile != null
           && Files.mismatch(federationFile, directory.getFederationFile()) >= 0) {
         throw new CommandException(
-            "--config differs from %s, which the cluster uses".formatted(directory.getFederationFile()));
+            "--config differs from %s, which the cluster uses"
+                .formatted(directory.getFederationFile()));
       }
       return LocalCluster.open(directory.path());
     }
     if (file == null) {
-      throw new CommandException(directory.path() + " holds no cluster, so pass --config or --from");
+      throw new CommandException(
+          directory.path() + " holds no cluster, so pass --config or --from");
     }
     FederationLoader.load(file);
     LocalLayout layout =
@@ -124,7 +128,8 @@ public final class RecoverCommand implements Callable<Integer> {
     ShardRestore.Context context =
         backup == null
             ? null
-            : new ShardRestore.Context(config, backup, backup.loadFederation(config), options, true);
+            : new ShardRestore.Context(
+                config, backup, backup.loadFederation(config), options, true);
     RestoreTargets.checkClusterIsStopped(config, "recover");
     List<NodeConfig> nodes = RestoreTargets.listLocalNodes(cluster);
     if (nodes.isEmpty()) {
@@ -165,10 +170,15 @@ public final class RecoverCommand implements Callable<Integer> {
   private static void checkEmbeddedDirectories(ClusterConfig config, RestoreTargets targets) {
     for (NodeConfig node : targets.listNodes(Topology.Role.SOURCE)) {
       Path path = targets.getDirectory(node).getDataDirectory();
-      if (!RestoreTargets.getShard(config, node).source().store().getProperties().hasExternalDatabase()
+      if (!RestoreTargets.getShard(config, node)
+              .source()
+              .store()
+              .getProperties()
+              .hasExternalDatabase()
           && Files.exists(path)) {
         throw new CommandException(
-            path + " holds an embedded store, which a new commit log cannot continue; move it away");
+            path
+                + " holds an embedded store, which a new commit log cannot continue; move it away");
       }
     }
   }

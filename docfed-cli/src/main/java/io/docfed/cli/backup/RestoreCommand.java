@@ -1,12 +1,12 @@
 package io.docfed.cli.backup;
 
-import io.docfed.cli.node.NodeDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.NodeDirectory;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
@@ -87,7 +87,10 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       List<NodeConfig> keptNodes = new ArrayList<>(listNamedNodes(cluster, excludedNames));
       List<NodeConfig> nodes =
-          new ArrayList<>(restoresAllNodes ? RestoreTargets.listLocalNodes(cluster) : listNamedNodes(cluster, nodeNames));
+          new ArrayList<>(
+              restoresAllNodes
+                  ? RestoreTargets.listLocalNodes(cluster)
+                  : listNamedNodes(cluster, nodeNames));
       nodes.removeAll(keptNodes);
       try (RestoreTargets targets = new RestoreTargets(cluster, nodes);
           RunningLogCheck logCheck = restoresAllNodes ? null : RunningLogCheck.connect(cluster)) {
@@ -162,7 +165,8 @@ public final class RestoreCommand implements Callable<Integer> {
       List<String> newerStores = new ArrayList<>();
       for (NodeConfig node : nodes) {
         Path directory = cluster.getDirectory().getNodeDirectory(node.getName());
-        LogPosition position = findPosition(cluster.getConfig(), node, NodeDirectory.resolveDataDirectory(directory));
+        LogPosition position =
+            findPosition(cluster.getConfig(), node, NodeDirectory.resolveDataDirectory(directory));
         if (position != null && !log.containsPosition(position)) {
           newerStores.add(node.getName() + " holds commit " + position.number());
         }

@@ -101,7 +101,10 @@ final class RestoreTargets implements AutoCloseable {
 
   /** Returns a path on the nodes' disk, for temporary files. */
   Path getScratchDirectory() {
-    return directories.values().stream().findFirst().map(NodeDirectory::getScratchDirectory).orElse(cluster.getDirectory().getRunDirectory().resolve("scratch"));
+    return directories.values().stream()
+        .findFirst()
+        .map(NodeDirectory::getScratchDirectory)
+        .orElse(cluster.getDirectory().getRunDirectory().resolve("scratch"));
   }
 
   /** Throws if a commit-log node has run in its directory, or another restore has completed. */

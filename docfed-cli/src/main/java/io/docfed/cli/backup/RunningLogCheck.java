@@ -1,8 +1,7 @@
 package io.docfed.cli.backup;
 
-import io.docfed.source.node.storage.ShardStorage;
-import io.docfed.cli.cluster.NodeStatus;
 import io.docfed.cli.cluster.LocalCluster;
+import io.docfed.cli.cluster.NodeStatus;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.commitlog.Commit;
@@ -13,6 +12,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Topology;
 import io.docfed.source.node.rebaseline.ReplacedRows;
+import io.docfed.source.node.storage.ShardStorage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -63,7 +63,8 @@ final class RunningLogCheck implements AutoCloseable {
       if (baseline != null) {
         throw new CommandException(
             "%s now has the backup's rows, but cannot become ready with them, because commit %d has replaced them. Empty its database and restore a later backup, or run `docfed source rebaseline %s`"
-                .formatted(restore.getNode().getName(), baseline.getNumber(), shard.source().name()));
+                .formatted(
+                    restore.getNode().getName(), baseline.getNumber(), shard.source().name()));
       }
     }
   }

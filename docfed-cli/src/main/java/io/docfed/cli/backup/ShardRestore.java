@@ -1,11 +1,11 @@
 package io.docfed.cli.backup;
 
-import io.docfed.commitlog.LogPosition;
 import io.docfed.cli.backup.migration.HeaderlessItems;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
+import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;

@@ -1,10 +1,10 @@
 package io.docfed.commitlog.client;
 
-import com.google.common.collect.Streams;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
@@ -172,7 +172,12 @@ final class CommitLogClient implements CommitLog {
     }
     awaitBinding(page.definitionVersion(), deadline);
     return new CommitPage(
-        Streams.zip(page.records().stream(), page.otherShardNames().stream(), (record, names) -> decoder.decodeRecord(record).withOtherShardNames(Set.copyOf(names))).toList(),
+        Streams.zip(
+                page.records().stream(),
+                page.otherShardNames().stream(),
+                (record, names) ->
+                    decoder.decodeRecord(record).withOtherShardNames(Set.copyOf(names)))
+            .toList(),
         page.end(),
         page.horizon(),
         page.headNumber());

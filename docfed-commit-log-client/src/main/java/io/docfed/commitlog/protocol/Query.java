@@ -74,7 +74,8 @@ public sealed interface Query<R> {
         long headNumber,
         long horizon,
         long definitionVersion,
-        List<CommitRecord> records, List<List<String>> otherShardNames,
+        List<CommitRecord> records,
+        List<List<String>> otherShardNames,
         @Nullable LogPosition end) {}
 
     @Override
@@ -98,7 +99,13 @@ public sealed interface Query<R> {
       long horizon = input.readVarLong();
       long definitionVersion = input.readVarLong();
       return input.readBoolean()
-          ? new Page(headNumber, horizon, definitionVersion, readRecords(input), Codecs.readList(input, names -> Codecs.readList(names, ByteReader::readString)), LogPosition.read(input))
+          ? new Page(
+              headNumber,
+              horizon,
+              definitionVersion,
+              readRecords(input),
+              Codecs.readList(input, names -> Codecs.readList(names, ByteReader::readString)),
+              LogPosition.read(input))
           : new Page(headNumber, horizon, definitionVersion, List.of(), List.of(), null);
     }
   }

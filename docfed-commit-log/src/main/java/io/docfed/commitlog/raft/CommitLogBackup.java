@@ -1,7 +1,5 @@
 package io.docfed.commitlog.raft;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.Status;
@@ -44,6 +42,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -53,6 +52,7 @@ import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the log's archive, with its history, ids and metadata, to and from one ZIP file. */
 public final class CommitLogBackup {
@@ -140,7 +140,9 @@ public final class CommitLogBackup {
       DurableFiles.deleteDirectory(scratch);
     } catch (IOException | UncheckedIOException e) {
       DurableFiles.deleteDirectory(directory);
-      throw new IOException("cannot restore " + Objects.requireNonNullElse(file, directory) + ": " + e.getMessage(), e);
+      throw new IOException(
+          "cannot restore " + Objects.requireNonNullElse(file, directory) + ": " + e.getMessage(),
+          e);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.docfed.commitlog.state;
 
-import org.jspecify.annotations.Nullable;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the reads of clients from an {@link Archive}. */
 public final class ArchiveAnswers {
@@ -137,7 +137,9 @@ public final class ArchiveAnswers {
               selected,
               body -> {
                 otherShardNames.add(listOtherShards(body, shardName));
-                return shardName == null ? body.selectRange(query.range()) : body.selectShard(shardName);
+                return shardName == null
+                    ? body.selectRange(query.range())
+                    : body.selectShard(shardName);
               });
       writeRecords(records, output);
       Codecs.writeList(

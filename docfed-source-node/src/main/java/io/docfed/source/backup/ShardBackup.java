@@ -1,16 +1,16 @@
 package io.docfed.source.backup;
 
-import io.docfed.source.wire.DocumentDecoder;
-import io.docfed.model.id.DocumentId;
-import java.io.Closeable;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Transport;
 import io.docfed.source.node.storage.ShardStorage;
+import io.docfed.source.wire.DocumentDecoder;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.FileOutputStream;
@@ -86,14 +86,16 @@ public final class ShardBackup {
   }
 
   /** The ids of a file's documents, in ascending order. */
-  public abstract static class IdIterator extends AbstractIterator<DocumentId> implements Closeable {}
+  public abstract static class IdIterator extends AbstractIterator<DocumentId>
+      implements Closeable {}
 
   /** Call {@link #verify} first. */
   public static IdIterator openIds(Path file, Shard shard) throws IOException {
     Reader reader = new Reader(file);
     reader.readPosition(shard);
     Iterator<DocumentId> ids =
-        Iterators.concat(Iterators.transform(reader, chunk -> DocumentDecoder.listIds(chunk).iterator()));
+        Iterators.concat(
+            Iterators.transform(reader, chunk -> DocumentDecoder.listIds(chunk).iterator()));
     return new IdIterator() {
       @Override
       protected @Nullable DocumentId computeNext() {

@@ -85,7 +85,8 @@ public final class VersionedStore {
 
   /** Returns the documents that have a before-image of a commit above afterNumber. */
   public IdList listRevisedIds(long afterNumber) {
-    return new ChangedDocuments(history, afterNumber, IdRange.ALL, null, PendingChanges.NONE).refresh();
+    return new ChangedDocuments(history, afterNumber, IdRange.ALL, null, PendingChanges.NONE)
+        .refresh();
   }
 
   public long getOldestSnapshot() {

@@ -680,7 +680,10 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   @Override
   public void setEmptyFields(Set<Field> fields) {
     if (!fields.equals(requestedEmptyFields)) {
-      emptyFields = writer.commit(connection -> NullCheck.removeRefusingFields(connection, settings, tables.list(), fields));
+      emptyFields =
+          writer.commit(
+              connection ->
+                  NullCheck.removeRefusingFields(connection, settings, tables.list(), fields));
       requestedEmptyFields = fields;
     }
   }

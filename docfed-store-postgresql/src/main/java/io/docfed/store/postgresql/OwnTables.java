@@ -1,6 +1,5 @@
 package io.docfed.store.postgresql;
 
-import io.docfed.store.postgresql.migration.RestoredEarlierTables;
 import com.google.common.hash.Hashing;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.DataType;
@@ -9,6 +8,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.IndexRecommendation;
+import io.docfed.store.postgresql.migration.RestoredEarlierTables;
 import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;

@@ -1,7 +1,5 @@
 package io.docfed.source.node.apply;
 
-import io.docfed.source.node.baseline.Adoption;
-import io.docfed.source.node.migration.UpgradeRecord;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -12,12 +10,14 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.client.StatusReason;
 import io.docfed.source.client.StatusReason.Code;
+import io.docfed.source.node.baseline.Adoption;
 import io.docfed.source.node.baseline.AdoptionCommits;
 import io.docfed.source.node.baseline.EmptyFields;
 import io.docfed.source.node.baseline.ExternalRows;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.lifecycle.ReplicaContext;
 import io.docfed.source.node.lifecycle.ReplicaEvent;
+import io.docfed.source.node.migration.UpgradeRecord;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.ConcurrentDryRunStore;
@@ -140,7 +140,9 @@ public final class CommitApplier {
     Adoption adoption = externalRows.adoption();
     return new ReplicaEvent.Refused(
         Code.ROWS_DIFFER.withMessage(
-            missingItems == null ? adoption.describeMissingValues(number) : adoption.appendRemedy(missingItems)));
+            missingItems == null
+                ? adoption.describeMissingValues(number)
+                : adoption.appendRemedy(missingItems)));
   }
 
   /**

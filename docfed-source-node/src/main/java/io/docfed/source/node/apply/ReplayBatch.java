@@ -83,7 +83,8 @@ public record ReplayBatch(
       }
     }
     Commit.DocumentChanges last = commits.getLast();
-    JournalUpdate update = data.sharedCommits.addRecords(ShardData.advanceTo(last.position(), intentKeys), commits);
+    JournalUpdate update =
+        data.sharedCommits.addRecords(ShardData.advanceTo(last.position(), intentKeys), commits);
     if (last.isChunked()
         && last.amendments().size() == 1
         && data.documents.tryCommit(last.amendments().getFirst(), update)) {

@@ -1,6 +1,5 @@
 package io.docfed.source.node.baseline;
 
-import io.docfed.source.node.migration.UpgradeRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.docfed.commitlog.CommitLog;
@@ -13,6 +12,7 @@ import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Selection;
 import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.node.lifecycle.NodeState;
+import io.docfed.source.node.migration.UpgradeRecord;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.ReadOptions;
@@ -260,7 +260,8 @@ public final class Adoption {
         data -> {
           String saved = data.readJournalText(JOURNAL_KEY);
           if (!checksum.equals(saved)) {
-            data.versions.writeJournal(new JournalUpdate(Map.of(JOURNAL_KEY, checksum.getBytes(UTF_8)), List.of()));
+            data.versions.writeJournal(
+                new JournalUpdate(Map.of(JOURNAL_KEY, checksum.getBytes(UTF_8)), List.of()));
             data.store.sync();
           }
         });

@@ -13,18 +13,14 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
-import io.docfed.model.subquery.Atom;
-import io.docfed.model.subquery.Selection;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.ViewRegistry;
-import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.node.baseline.ValueChecksum.Scope;
 import io.docfed.source.node.definition.EditAttempts;
 import io.docfed.source.node.definition.Visibility;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
-import io.docfed.source.store.ReadOptions;
 import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.util.ArrayList;
@@ -34,8 +30,6 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Records the existing values that an external shard adopts after its first rows: those of an
@@ -45,7 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class AdoptionCommits {
   private static final String IMPORT_ID_PREFIX = "adopt-";
-  
+
   /** The name of the commit with the values that a release of format 1 has adopted. */
   public static final String UPGRADE_NAME = "upgrade";
 

@@ -1,11 +1,11 @@
 package io.docfed.source.node.baseline;
 
-import io.docfed.source.node.migration.ReplicaComparison;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Routes;
 import io.docfed.source.node.lifecycle.ReplicaContext;
+import io.docfed.source.node.migration.ReplicaComparison;
 import io.docfed.source.node.rebaseline.ReplacedRows;
 import io.docfed.source.node.storage.ShardStorage;
 

@@ -1,6 +1,5 @@
 package io.docfed.source.node.lifecycle;
 
-import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.model.Deadline;
@@ -15,6 +14,7 @@ import io.docfed.source.node.apply.CommitApplier;
 import io.docfed.source.node.apply.DataExpiry;
 import io.docfed.source.node.baseline.ExternalRows;
 import io.docfed.source.node.baseline.PartitionValidator;
+import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.migration.UpgradeCheck;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.node.transfer.ReplicaCopier;
@@ -164,7 +164,8 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
       applier.recordFailure(failure);
       return new ReplicaEvent.LogDiverged(
           StoredMapping.hasManagedDatabase(shard)
-              ? message + ". If the commit log was lost, stop the cluster, move its nodes' directories away, and run `docfed recover`"
+              ? message
+                  + ". If the commit log was lost, stop the cluster, move its nodes' directories away, and run `docfed recover`"
               : message);
     }
     if (failure.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE

@@ -1,11 +1,5 @@
 package io.docfed.source.node.migration;
 
-import io.docfed.source.node.baseline.AdoptionPoll;
-import io.docfed.source.node.baseline.Adoption;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.primitives.Longs;
-import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -25,22 +19,21 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.TrafficClass;
+import io.docfed.source.node.baseline.Adoption;
+import io.docfed.source.node.baseline.AdoptionPoll;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
-import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.version.VersionedStore;
 import io.docfed.source.wire.SourceMethods;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the replica whose items {@link UpgradeRecord} records. A database that format 1 has filled
- * from a copy or a backup has a subset of the original's items at every snapshot, so the replicas
- * compare their item counts. Only the route runs outside the replica's thread.
+ * Selects the replica whose items {@link UpgradeRecord} records. A database that format 1 has
+ * filled from a copy or a backup has a subset of the original's items at every snapshot, so the
+ * replicas compare their item counts. Only the route runs outside the replica's thread.
  */
 public final class ReplicaComparison {
   /** Format 2 wrote {@link #VERIFIED_VALUE} here once it had scanned or compared the store. */
@@ -127,7 +120,9 @@ public final class ReplicaComparison {
     return difference != null && difference.data().equals(data)
         ? difference.description()
         : compareItemCounts(
-            data, new Request(head.number(), head.getLastCommit(shard), collectionIndexes), deadline);
+            data,
+            new Request(head.number(), head.getLastCommit(shard), collectionIndexes),
+            deadline);
   }
 
   private @Nullable String compareItemCounts(ShardData data, Request request, Deadline deadline) {

@@ -1,13 +1,12 @@
 package io.docfed.source.node.migration;
 
-import java.util.Map;
 import io.docfed.model.change.Snapshot;
 import io.docfed.source.client.StatusReason;
 import io.docfed.source.client.StatusReason.Code;
-import io.docfed.source.node.baseline.Adoption;
 import io.docfed.source.node.baseline.ExternalRows;
 import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.lifecycle.ReplicaContext;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies and records, before a replica answers, what earlier releases have left undone. */
@@ -54,7 +53,8 @@ public final class UpgradeCheck {
    */
   private boolean completeForcedAdoption() {
     long fence =
-        ForcedAdoptions.findLastFence(context.shard(), context.log().readMetadata(context.lifetime()));
+        ForcedAdoptions.findLastFence(
+            context.shard(), context.log().readMetadata(context.lifetime()));
     if (fence != 0) {
       context
           .storage()

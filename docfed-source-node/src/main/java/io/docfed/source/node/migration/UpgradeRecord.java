@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
  * replica is ready before that, and a store passes those commits only with the same values.
  *
  * <p>The copies and backups of format 1 omit the items without a header, which a later create makes
- * visible. So the keys of all items are recorded. Format 1 also adopted appended fields and replaced
- * rows without a commit.
+ * visible. So the keys of all items are recorded. Format 1 also adopted appended fields and
+ * replaced rows without a commit.
  */
 public final class UpgradeRecord {
   private static final Logger LOG = LoggerFactory.getLogger(UpgradeRecord.class);
@@ -72,7 +72,9 @@ public final class UpgradeRecord {
     log.putMetadata(MARKER_PREFIX + shard.getName(), new byte[] {RECORDED_MARKER}, deadline);
   }
 
-  /** Returns whether an earlier release has adopted the shard, and nothing has recorded it since. */
+  /**
+   * Returns whether an earlier release has adopted the shard, and nothing has recorded it since.
+   */
   boolean isPending(Map<String, byte[]> metadata) {
     byte[] marker = metadata.get(MARKER_PREFIX + shard.getName());
     return metadata.containsKey(ViewRegistry.formatAdoptionKey(shard, 1))
@@ -105,7 +107,9 @@ public final class UpgradeRecord {
     List<DocumentId> ids =
         views.views().stream()
             .skip(1)
-            .flatMap(view -> context.storage().call(data -> listHeaderlessIds(data.store, view)).stream())
+            .flatMap(
+                view ->
+                    context.storage().call(data -> listHeaderlessIds(data.store, view)).stream())
             .distinct()
             .sorted()
             .limit(MAX_LISTED_ID_COUNT)
@@ -171,7 +175,8 @@ public final class UpgradeRecord {
     Selection headers = Selection.of(Atom.of(shard.source().views().getFirst().fragment()));
     List<DocumentId> ids = new ArrayList<>();
     for (IdRange range = IdRange.ALL; ids.size() < MAX_LISTED_ID_COUNT; ) {
-      IdList page = findIds(store, Selection.of(Atom.of(collection.fragment())).withRange(range), options);
+      IdList page =
+          findIds(store, Selection.of(Atom.of(collection.fragment())).withRange(range), options);
       if (page.isEmpty()) {
         return ids;
       }

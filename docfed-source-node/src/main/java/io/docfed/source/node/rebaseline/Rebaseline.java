@@ -1,6 +1,5 @@
 package io.docfed.source.node.rebaseline;
 
-import io.docfed.source.node.migration.UpgradeRecord;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
@@ -18,6 +17,7 @@ import io.docfed.source.node.baseline.RowAttachment;
 import io.docfed.source.node.baseline.ValueChecksum;
 import io.docfed.source.node.definition.DefinitionFile;
 import io.docfed.source.node.definition.StoredMapping;
+import io.docfed.source.node.migration.UpgradeRecord;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.Store;

@@ -159,7 +159,8 @@ public final class ReplacedRows {
         });
   }
 
-  private static boolean hasRows(ShardStorage storage, Store store, Commit.Baseline baseline, Deadline lifetime) {
+  private static boolean hasRows(
+      ShardStorage storage, Store store, Commit.Baseline baseline, Deadline lifetime) {
     RebaselineManifest manifest = RebaselineManifest.find(baseline);
     if (manifest == null) {
       return ForcedAdoptions.hasValues(

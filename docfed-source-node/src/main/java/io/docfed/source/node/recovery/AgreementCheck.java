@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Proves that each commit is at all of its shards or at none, once the databases that are newer
  * than the surviving log are kept, and all other shards have applied that log.
  *
- * <p>Each shard applies its commits in order. So two shards agree if their last shared commit is the
- * same. See journal/recovery-from-databases.md.
+ * <p>Each shard applies its commits in order. So two shards agree if their last shared commit is
+ * the same. See journal/recovery-from-databases.md.
  */
 public final class AgreementCheck {
   /** No log has this many commits between two restores, and a restore skips far more numbers. */

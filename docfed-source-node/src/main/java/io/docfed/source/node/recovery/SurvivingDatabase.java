@@ -78,7 +78,8 @@ public final class SurvivingDatabase implements AutoCloseable {
             List.of());
     return revisedIds.union(
         storage
-            .call(data -> data.store.find(find, ReadOptions.createLatest(Deadline.createUnlimited())))
+            .call(
+                data -> data.store.find(find, ReadOptions.createLatest(Deadline.createUnlimited())))
             .ids());
   }
 

@@ -1,6 +1,5 @@
 package io.docfed.source.node.storage;
 
-import io.docfed.source.node.recovery.SharedCommits;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.FragmentView;
@@ -14,6 +13,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.source.mapping.Remapping;
 import io.docfed.source.node.prepare.DocumentStaging;
 import io.docfed.source.node.prepare.Intents;
+import io.docfed.source.node.recovery.SharedCommits;
 import io.docfed.source.node.transfer.ImportStaging;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;

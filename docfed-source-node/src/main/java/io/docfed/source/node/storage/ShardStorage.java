@@ -293,8 +293,7 @@ public final class ShardStorage implements AutoCloseable {
     current.versions.attachCopy(
         position.number(),
         formatCopyId(position),
-        Adoption.addCopyMarker(
-            ShardData.advanceTo(position, List.of(ATTACHING_COPY_KEY))));
+        Adoption.addCopyMarker(ShardData.advanceTo(position, List.of(ATTACHING_COPY_KEY))));
   }
 
   private static String formatCopyId(LogPosition position) {

@@ -1,12 +1,10 @@
 package io.docfed.source.node.transfer;
 
-import io.docfed.source.node.recovery.SharedCommits;
-import io.docfed.commitlog.Commit;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
-import io.docfed.commitlog.LogPosition;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -19,6 +17,7 @@ import io.docfed.source.client.RangeRegistry;
 import io.docfed.source.client.ResumableImports;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.node.prepare.Reservations;
+import io.docfed.source.node.recovery.SharedCommits;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.Store;
@@ -318,7 +317,8 @@ public final class ImportStaging {
     finishedActivityNanos.remove(importId);
     attachmentNanos = System.nanoTime();
     JournalUpdate update = ShardData.advanceTo(commit.position(), List.of(PREFIX + importId));
-    versions.attachImport(commit.getNumber(), importId, sharedCommits.addRecords(update, List.of(commit)));
+    versions.attachImport(
+        commit.getNumber(), importId, sharedCommits.addRecords(update, List.of(commit)));
     exclusiveIds.remove(importId);
     return true;
   }

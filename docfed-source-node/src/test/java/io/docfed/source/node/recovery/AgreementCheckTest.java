@@ -116,7 +116,12 @@ class AgreementCheckTest {
             listSeedsOfUnnoticedTears(
                 state ->
                     new DatabaseState(
-                        state.shardName(), state.position(), 0, 0, state.sharedCommits(), Map.of())))
+                        state.shardName(),
+                        state.position(),
+                        0,
+                        0,
+                        state.sharedCommits(),
+                        Map.of())))
         .isNotEmpty();
   }
 

@@ -8,15 +8,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Handles a dump of format 1 that {@code pg_restore --clean} has restored in place. That format kept
- * the tables of {@code create_tables} in the side schema, and the upgrade has moved them to another
- * one. pg_restore drops only what the dump has, so the moved tables remain, and hide the restored
- * ones.
+ * Handles a dump of format 1 that {@code pg_restore --clean} has restored in place. That format
+ * kept the tables of {@code create_tables} in the side schema, and the upgrade has moved them to
+ * another one. pg_restore drops only what the dump has, so the moved tables remain, and hide the
+ * restored ones.
  *
  * @param sideSchema quoted, like dataSchema, to which the upgrade moves the tables
  * @param triggerNames docfed's triggers. pg_restore creates the first after a table's rows
  */
-public record RestoredEarlierTables(String sideSchema, String dataSchema, List<String> triggerNames) {
+public record RestoredEarlierTables(
+    String sideSchema, String dataSchema, List<String> triggerNames) {
   private static final Logger LOG = LoggerFactory.getLogger(RestoredEarlierTables.class);
 
   private static final String HIDING_TABLE_QUERY =
