@@ -46,3 +46,7 @@ The build has no JavaScript step, and a user of the distribution needs no Node.j
 ## Large collections
 
 With 500,000 items, in one run on the same shared machine: opening took 2.4 s, a find 1.6 s, and going to line 400,000 1.6 s. The browser tests use 30,000 items, and simulate an expired snapshot and a frozen mediator in the browser's network layer. With a mediator stopped by SIGSTOP, Sources reported an unknown state after 6.9 s.
+
+## Damaged links
+
+A SQL link without its last two characters ran `> 100` for `> 10000`. Any text can be a valid query, so only redundancy detects that. A link now has a checksum before its query, where a truncation leaves it. A link without one still runs, so that people and programs can write them. The objects of a search link may have no unknown key, and each value must survive its control unchanged.

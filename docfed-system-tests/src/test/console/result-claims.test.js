@@ -14,10 +14,10 @@ import {
   selectCarrier,
 } from "./support/pages.js";
 
-testInBrowser("a CSV download protects codes that look like numbers", async (page) => {
+testInBrowser("a CSV download leaves codes that look like numbers unchanged", async (page) => {
   await openConsole(page, "#/sql");
   await runSql(page, "SELECT '0101500000' AS a, '8471.30' AS b, '8501' AS c, '''=1' AS d");
-  assert.match((await downloadFile(page, "Download CSV")).text, /\r\n"'0101500000","'8471.30","8501","''=1"\r\n$/);
+  assert.match((await downloadFile(page, "Download CSV")).text, /\r\n"0101500000","8471.30","8501","'=1"\r\n$/);
 });
 
 testInBrowser("a partial answer claims no absence, and its download names the source", async (page) => {

@@ -10,7 +10,15 @@ import {
   createUser,
   stopSource,
 } from "./support/federation.js";
-import { downloadFile, fillComparison, getResultIds, runSearch, runSql, selectCarrier } from "./support/pages.js";
+import {
+  downloadFile,
+  fillComparison,
+  getResultIds,
+  readWorkbook,
+  runSearch,
+  runSql,
+  selectCarrier,
+} from "./support/pages.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -142,27 +150,39 @@ testInBrowser("the result fits 1,920 px, and has plain headings, a total and a p
   assert.equal(await getButton(page, "Load more").count(), 0);
 });
 
-testInBrowser("a download holds exact values at the snapshot on the screen, and no formula", async (page) => {
-  const mrn = '=1+1,"é"\nx';
-  const { id, carrier } = await createDossier({ mrn, declared_value: "-0.10" });
-  await openConsole(page, "#/search");
-  await selectCarrier(page, carrier);
-  await runSearch(page);
-  await amendDossier(id, { set: { status: "HELD" } });
+testInBrowser(
+  "a download holds exact values at the snapshot on the screen, and a workbook no formula",
+  async (page) => {
+    const mrn = '=1+1,"é"\nx';
+    const { id, carrier } = await createDossier({ mrn, declared_value: "-0.10", transport_mode: "0101" });
+    await openConsole(page, "#/search");
+    await selectCarrier(page, carrier);
+    await runSearch(page);
+    await amendDossier(id, { set: { status: "HELD" } });
 
-  const csv = await downloadFile(page, "Download CSV");
-  assert.match(csv.name, /^dossiers-snapshot-\d+\.csv$/);
-  /** @type {Record<string, string>[]} */
-  const [row] = parseCsv(csv.text, { bom: true, columns: true });
-  assert.deepEqual(
-    [row.dossier_id, row.mrn, row.status, row.declared_value, row.container_number, row.line_items_count],
-    [id, `'${mrn}`, "RELEASED", "-0.10", "", "1"],
-  );
-  const json = await downloadFile(page, "Download JSON");
-  assert.ok(json.text.includes(`"dossier_id":${id},`) && json.text.includes('"declared_value":-0.10,'), json.text);
-  const [dossier] = JSON.parse(json.text);
-  assert.deepEqual([dossier.mrn, dossier.status, dossier.line_items.length], [mrn, "RELEASED", 1]);
-});
+    const csv = await downloadFile(page, "Download CSV");
+    assert.match(csv.name, /^dossiers-snapshot-\d+\.csv$/);
+    /** @type {Record<string, string>[]} */
+    const [row] = parseCsv(csv.text, { columns: true });
+    assert.deepEqual(
+      [row.dossier_id, row.mrn, row.status, row.declared_value, row.container_number, row.line_items_count],
+      [id, mrn, "RELEASED", "-0.10", "", "1"],
+    );
+    assert.equal(row.transport_mode, "0101");
+    const workbook = await downloadFile(page, "Download XLSX");
+    assert.match(workbook.name, /^dossiers-snapshot-\d+\.xlsx$/);
+    const [headings, values] = readWorkbook(workbook.path).Rows;
+    const cells = Object.fromEntries(headings.map((heading, index) => [heading, values[index]]));
+    assert.deepEqual(
+      [cells.dossier_id, cells.mrn, cells.transport_mode, cells.status, cells.declared_value, cells.line_items_count],
+      [id, mrn, "0101", "RELEASED", -0.1, 1],
+    );
+    const json = await downloadFile(page, "Download JSON");
+    assert.ok(json.text.includes(`"dossier_id":${id},`) && json.text.includes('"declared_value":-0.10,'), json.text);
+    const [dossier] = JSON.parse(json.text);
+    assert.deepEqual([dossier.mrn, dossier.status, dossier.line_items.length], [mrn, "RELEASED", 1]);
+  },
+);
 
 testInBrowser("a download and a count cover every page", async (page) => {
   await openConsole(page, "#/sql");
@@ -173,6 +193,12 @@ testInBrowser("a download and a count cover every page", async (page) => {
     expected,
   );
   assert.equal(JSON.parse((await downloadFile(page, "Download JSON")).text).length, expected.length);
+  assert.deepEqual(
+    readWorkbook((await downloadFile(page, "Download XLSX")).path)
+      .Rows.slice(1)
+      .flat(),
+    expected,
+  );
   await clickButton(page, "Count all");
   await waitForText(page, "50 of 25,000 rows");
 });
@@ -185,4 +211,9 @@ testInBrowser("the download of a partial answer says so, and marks what is unkno
   const { name, text } = await downloadFile(page, "Download CSV");
   assert.match(name, /-partial\.csv$/);
   assert.match(text, /\r\n7,#N\/A\r\n$/);
+  const workbook = await downloadFile(page, "Download XLSX");
+  assert.match(workbook.name, /-without-watchlist-partial\.xlsx$/);
+  const sheets = readWorkbook(workbook.path);
+  assert.deepEqual(sheets.Rows[1], [7, "#N/A"]);
+  assert.deepEqual(sheets["Partial answer"][2], ["Unreachable sources", "watchlist"]);
 });

@@ -105,6 +105,14 @@ export function startStoppedSources() {
   return callOutageServer("DELETE", "");
 }
 
+/** Runs SQL as the owner of the treasury's database, and returns the first value. @param {string} sql */
+export async function queryTreasury(sql) {
+  const response = await fetch(`${getVariable("OUTAGE_URL")}/treasury-sql`, { method: "POST", body: sql });
+  const text = await response.text();
+  assert.equal(response.status, 200, text);
+  return text;
+}
+
 /** @param {string} method @param {string} source */
 async function callOutageServer(method, source) {
   const response = await fetch(`${getVariable("OUTAGE_URL")}/${source}`, { method });

@@ -1,4 +1,5 @@
 // Operates the pages of the console.
+import { execFileSync } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { clickButton, getButton, getCard, openConsole, waitForText } from "./browser.js";
 
@@ -73,5 +74,15 @@ export async function openHeaderEditor(page, id, token) {
 /** @param {Page} page @param {string} label */
 export async function downloadFile(page, label) {
   const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, label)]);
-  return { name: download.suggestedFilename(), text: await readFile(await download.path(), "utf8") };
+  const path = await download.path();
+  return { name: download.suggestedFilename(), path, text: await readFile(path, "utf8") };
+}
+
+/** Returns the rows of each sheet of a workbook, as pandas reads them. @param {string} path @returns {Record<string, unknown[][]>} */
+export function readWorkbook(path) {
+  const script = `
+import json, pandas, sys
+sheets = pandas.read_excel(open(sys.argv[1], "rb"), sheet_name=None, header=None, dtype=object, na_filter=False)
+print(json.dumps({name: sheet.values.tolist() for name, sheet in sheets.items()}, default=str))`;
+  return JSON.parse(execFileSync("/usr/bin/python3", ["-c", script, path], { encoding: "utf8" }));
 }

@@ -1,5 +1,6 @@
 package io.docfed.cli;
 
+import java.time.ZoneId;
 import io.docfed.cli.cluster.ClusterImport;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
@@ -32,8 +33,15 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--date-format",
       paramLabel = "PATTERN",
-      description = "The form of dates in CSV files, such as d/M/yyyy or 'M/d/yyyy h:mm a'.")
+      description = "The form of dates in CSV files, such as d/M/yyyy or 'M/d/yyyy h:mm a'. A cell may lack the time.")
   private @Nullable String datePattern;
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description =
+          "The zone of timestamps without an offset in CSV files, such as Europe/Amsterdam or +01:00. Default: UTC.")
+  private @Nullable ZoneId timeZone;
 
   @Option(
       names = "--dialect",
@@ -77,7 +85,8 @@ final class ImportCommand implements Callable<Integer> {
                 new CsvOptions(
                     datePattern == null ? CsvDates.UNAMBIGUOUS : CsvDates.fromPattern(datePattern),
                     dialect,
-                    decimalMark));
+                    decimalMark,
+                    timeZone));
       }
     }
     return 0;

@@ -39,6 +39,7 @@ import picocli.CommandLine.Command;
       ConfigCommand.class,
       SqlCommand.class,
       AmendCommand.class,
+      DocumentHistoryCommand.class,
       ImportCommand.class,
       GenerateCommand.class,
       UserCommand.class,

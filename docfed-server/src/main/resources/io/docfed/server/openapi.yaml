@@ -34,6 +34,24 @@ paths:
           description: One page. A failure after the first byte aborts the connection.
           content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spreadsheets:
+    post:
+      operationId: exportSpreadsheet
+      summary: Run a query, and return all its rows as an XLSX workbook
+      description: Takes sql, parameters, allow_partial, use_views, snapshot, timeout_ms and max_collection_size, whose value 0 writes each collection as its size.
+      x-role: analyst
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}
+      responses:
+        "200":
+          description: The workbook, which is complete before its first byte is sent.
+          headers:
+            Docfed-Summary:
+              description: A JSON object with snapshot, complete, unreachable_sources, unversioned_sources, row_count and truncated_row_count.
+              schema: {type: string}
+          content: {application/vnd.openxmlformats-officedocument.spreadsheetml.sheet: {}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/documents/{type}/{id}:
     get:
       operationId: getDocument

@@ -18,15 +18,16 @@ import picocli.CommandLine.Parameters;
 public final class ClusterCommand {
   @Command(
       name = "start",
-      description = "Start stopped nodes, and return once their processes run.")
+      description = "Start stopped nodes, and return once their processes run. Fails if one exits at its start.")
   void startNodes(
       @Mixin DataDirectoryOption dataDirectory,
       @Parameters(paramLabel = "NODE", description = "Default: every node of this machine.")
           @Nullable List<String> names)
-      throws IOException {
+      throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       List<NodeConfig> nodes = selectNodes(cluster, names);
       List<NodeConfig> started = cluster.getProcesses().startNodes(nodes, false);
+      NodeStartWatch.awaitStartup(cluster, started);
       nodes.forEach(
           node ->
               System.out.println(

@@ -52,6 +52,9 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
     } else if (files.size() > 1) {
       throw new CommandException(
           "expected one JSON Lines file, or files that all end in .csv or .tsv, but got " + files);
+    } else if (options.timeZone() != null) {
+      throw new CommandException(
+          "--time-zone applies only to CSV files; write the offsets in the JSON Lines file " + first);
     } else if (first.toString().equals("-")) {
       action = importer -> importer.importJsonLines("standard input", System.in);
     } else {

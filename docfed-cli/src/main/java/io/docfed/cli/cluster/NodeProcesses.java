@@ -32,6 +32,7 @@ public final class NodeProcesses {
   private static final long POLL_MILLIS = 25;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final List<String> NODE_COMMAND = List.of("io.docfed.cli.Main", "node");
+  private static final String ERROR_PREFIX = "docfed: ";
 
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -206,16 +207,31 @@ public final class NodeProcesses {
 
   /** Returns the error for a node that has exited, with the end of its log. */
   CommandException createExitError(String nodeName) throws IOException {
+    return new CommandException(
+        "node %s exited; the end of %s:\n%s"
+            .formatted(nodeName, directory.getLogFile(nodeName), readLogEnd(nodeName)));
+  }
+
+  /** Returns the first line of the error with which the node's last process exited, if it did. */
+  Optional<String> findExitReason(String nodeName) throws IOException {
+    if (!Files.exists(directory.getLogFile(nodeName))) {
+      return Optional.empty();
+    }
+    return readLogEnd(nodeName).lines().toList().reversed().stream()
+        .filter(line -> line.startsWith(ERROR_PREFIX))
+        .map(line -> line.substring(ERROR_PREFIX.length()))
+        .findFirst();
+  }
+
+  /** Returns the last output of the node's last process. The log holds that of earlier ones too. */
+  private String readLogEnd(String nodeName) throws IOException {
     Path logFile = directory.getLogFile(nodeName);
+    Path offsetFile = getLogOffsetFile(nodeName);
+    Long offset = Files.exists(offsetFile) ? Longs.tryParse(Files.readString(offsetFile)) : null;
+    long size = Files.size(logFile);
     try (InputStream log = Files.newInputStream(logFile)) {
-      log.skipNBytes(Math.max(0, Files.size(logFile) - 2000));
-      return new CommandException(
-          "node "
-              + nodeName
-              + " exited; the end of "
-              + logFile
-              + ":\n"
-              + new String(log.readAllBytes(), StandardCharsets.UTF_8).strip());
+      log.skipNBytes(Math.max(offset == null || offset > size ? 0 : offset, size - 2000));
+      return new String(log.readAllBytes(), StandardCharsets.UTF_8).strip();
     }
   }
 
@@ -244,6 +260,7 @@ public final class NodeProcesses {
     // glibc keeps freed memory in up to 8 arenas for each core, in each of the many processes.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     Files.writeString(getConfigHashFile(node.getName()), config.computeFingerprint(node));
+    Files.writeString(getLogOffsetFile(node.getName()), Long.toString(logFile.toFile().length()));
     Files.writeString(getPidFile(node.getName()), "");
     Process process = builder.start();
     children.put(node.getName(), process);
@@ -273,6 +290,10 @@ public final class NodeProcesses {
 
   private ClusterDirectory getRealDirectory() throws IOException {
     return new ClusterDirectory(directory.path().toRealPath());
+  }
+
+  private Path getLogOffsetFile(String nodeName) {
+    return getPidFile(nodeName).resolveSibling(nodeName + ".log-offset");
   }
 
   private Path getConfigHashFile(String nodeName) {

@@ -21,4 +21,8 @@ public record NodeStatus(
   public boolean isReady() {
     return state.equals("ready");
   }
+
+  NodeStatus withDetail(String newDetail) {
+    return new NodeStatus(node, pid, state, newDetail);
+  }
 }

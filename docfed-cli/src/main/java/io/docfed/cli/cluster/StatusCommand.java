@@ -1,5 +1,6 @@
 package io.docfed.cli.cluster;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.cli.io.MediatorClient;
@@ -38,7 +39,10 @@ final class StatusCommand implements Callable<Integer> {
       if (shouldWait) {
         cluster.waitUntilReady(cluster.getConfig().nodes(), new Progress("Waiting"));
       }
-      List<NodeStatus> statuses = cluster.fetchStatuses(cluster.getConfig().nodes());
+      List<NodeStatus> statuses = new ArrayList<>();
+      for (NodeStatus status : cluster.fetchStatuses(cluster.getConfig().nodes())) {
+        statuses.add(addExitReason(cluster, status));
+      }
       List<LiveSourceStatus> liveSources = fetchLiveSources(cluster);
       System.out.println(
           json
@@ -83,6 +87,17 @@ final class StatusCommand implements Callable<Integer> {
               source.state() + (source.reason().isEmpty() ? "" : " (" + source.reason() + ")")));
     }
     return table.toString();
+  }
+
+  private static NodeStatus addExitReason(LocalCluster cluster, NodeStatus status)
+      throws IOException {
+    return status.pid() != null || !cluster.getLocalNodes().contains(status.node())
+        ? status
+        : cluster
+            .getProcesses()
+            .findExitReason(status.node().getName())
+            .map(reason -> status.withDetail("exited: " + reason))
+            .orElse(status);
   }
 
   private static String formatJson(

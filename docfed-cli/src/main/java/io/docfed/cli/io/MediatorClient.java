@@ -1,5 +1,6 @@
 package io.docfed.cli.io;
 
+import java.net.http.HttpHeaders;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -38,7 +39,7 @@ public final class MediatorClient implements AutoCloseable {
   }
 
   /** A response whose decompressed body is still arriving. */
-  public record StreamedResponse(int statusCode, InputStream body) {}
+  public record StreamedResponse(int statusCode, HttpHeaders headers, InputStream body) {}
 
   /**
    * Trusts the certificates in the PEM files {@code authorities}, or the system's if it is empty.
@@ -97,6 +98,7 @@ public final class MediatorClient implements AutoCloseable {
           http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
       return new StreamedResponse(
           response.statusCode(),
+          response.headers(),
           Compression.decodeBody(
               response.headers().firstValue("Content-Encoding").orElse(null), response.body()));
     } catch (ConnectException e) {

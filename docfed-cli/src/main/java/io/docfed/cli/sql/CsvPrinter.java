@@ -21,14 +21,16 @@ final class CsvPrinter implements RowPrinter {
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
   private final Writer output;
+  private final String delimiter;
   private final boolean protectsText;
   private final List<String> columns = new ArrayList<>();
   private boolean hasHeader;
   private long truncationCount;
 
   /** With protectsText, text that a spreadsheet would alter gets a leading apostrophe. */
-  CsvPrinter(Writer output, boolean protectsText) {
+  CsvPrinter(Writer output, String delimiter, boolean protectsText) {
     this.output = output;
+    this.delimiter = delimiter;
     this.protectsText = protectsText;
   }
 
@@ -59,7 +61,7 @@ final class CsvPrinter implements RowPrinter {
 
   private void writeHeader(List<String> columnNames) throws IOException {
     for (int i = 0; i < columnNames.size(); i++) {
-      output.write(i == 0 ? "" : ",");
+      output.write(i == 0 ? "" : delimiter);
       writeText(columnNames.get(i), output);
     }
     output.write("\r\n");
@@ -87,7 +89,7 @@ final class CsvPrinter implements RowPrinter {
         row.skipChildren();
         continue;
       }
-      target.write(",".repeat(distance));
+      target.write(delimiter.repeat(distance));
       columnIndex += distance;
       if (value == JsonToken.VALUE_STRING) {
         writeText(row.getText(), target);
@@ -99,7 +101,7 @@ final class CsvPrinter implements RowPrinter {
         target.write(row.getText());
       }
     }
-    target.write(",".repeat(columns.size() - 1 - columnIndex) + "\r\n");
+    target.write(delimiter.repeat(columns.size() - 1 - columnIndex) + "\r\n");
   }
 
   private void writeText(String text, Writer target) throws IOException {

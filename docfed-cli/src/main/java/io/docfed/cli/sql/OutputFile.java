@@ -1,5 +1,7 @@
 package io.docfed.cli.sql;
 
+import java.util.zip.GZIPOutputStream;
+import java.io.OutputStream;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.FileSystemLoopException;
@@ -10,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 /** The file of an export, which keeps its earlier content until {@link #commit}. */
 final class OutputFile implements AutoCloseable {
   private static final int MAX_LINK_COUNT = 40;
+  private static final int GZIP_BUFFER_BYTES = 64 << 10;
 
   private final Path target;
   private final Path writtenFile;
@@ -42,8 +45,9 @@ final class OutputFile implements AutoCloseable {
     return path.startsWith("/proc") || path.startsWith("/dev/fd");
   }
 
-  Writer openWriter() throws IOException {
-    return Files.newBufferedWriter(writtenFile);
+  OutputStream openStream(boolean isGzipped) throws IOException {
+    OutputStream output = Files.newOutputStream(writtenFile);
+    return isGzipped ? new GZIPOutputStream(output, GZIP_BUFFER_BYTES) : output;
   }
 
   void commit() throws IOException {

@@ -10,10 +10,16 @@ enum OutputFormat {
   TABLE,
   /** JSON Lines. */
   JSON,
-  /** CSV for a spreadsheet, which would otherwise evaluate or round some text. */
+  /** One JSON array. */
+  JSON_ARRAY,
+  /** CSV with an apostrophe before text that a spreadsheet would evaluate or round. */
   CSV,
   /** CSV for a program, with every value unchanged. */
-  RAW_CSV;
+  RAW_CSV,
+  /** Like {@link #RAW_CSV}, with tabs. */
+  TSV,
+  /** A workbook with typed cells, which the mediator writes. */
+  XLSX;
 
   static OutputFormat parse(String name) {
     for (OutputFormat format : values()) {
@@ -29,7 +35,10 @@ enum OutputFormat {
     return switch (this) {
       case TABLE -> new TablePrinter(output);
       case JSON -> new JsonLinesPrinter(output);
-      case CSV, RAW_CSV -> new CsvPrinter(output, this == CSV);
+      case JSON_ARRAY -> new JsonArrayPrinter(output);
+      case CSV, RAW_CSV -> new CsvPrinter(output, ",", this == CSV);
+      case TSV -> new CsvPrinter(output, "\t", false);
+      case XLSX -> throw new IllegalStateException("a workbook is not printed as text");
     };
   }
 

@@ -1,5 +1,7 @@
 package io.docfed.cli.sql;
 
+import io.docfed.cli.io.CommandException;
+import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -19,14 +21,15 @@ final class QueryOptions {
       paramLabel = "FORMAT",
       converter = FormatConverter.class,
       description =
-          "table, json (JSON Lines), csv (safe in a spreadsheet) or raw-csv. Default: csv for an"
-              + " output file named *.csv, table on a terminal, otherwise json.")
+          "table, json (JSON Lines), json-array, xlsx, raw-csv, tsv, or csv (with apostrophes for a"
+              + " spreadsheet). Default: by the output file's extension, table on a terminal,"
+              + " otherwise json.")
   @Nullable OutputFormat format;
 
   @Option(
       names = {"-o", "--output"},
       paramLabel = "FILE",
-      description = "Write the rows to FILE, which appears only once it is complete.")
+      description = "Write the rows to FILE, which appears only once it is complete: .xlsx, .csv, .tsv, .json or .jsonl, optionally followed by .gz.")
   @Nullable Path output;
 
   @Option(
@@ -66,25 +69,19 @@ final class QueryOptions {
     }
   }
 
-  OutputFormat getFormat(boolean isTerminal) {
-    if (format != null) {
-      return format;
+  /** Returns the format of the standard output. */
+  OutputFormat getPrintedFormat(boolean isTerminal) {
+    if (format == OutputFormat.XLSX) {
+      throw new CommandException("the format xlsx needs an output file");
     }
-    if (output != null) {
-      return Ascii.toLowerCase(output.toString()).endsWith(".csv")
-          ? OutputFormat.CSV
-          : OutputFormat.JSON;
-    }
-    return isTerminal ? OutputFormat.TABLE : OutputFormat.JSON;
+    return Objects.requireNonNullElse(format, isTerminal ? OutputFormat.TABLE : OutputFormat.JSON);
   }
 
-  /** Asks for one page of any size, which is streamed, so that a sort runs only once. */
+  /** Returns the fields that a query and a spreadsheet have in common. */
   ObjectNode createRequest(String sql) {
     ObjectNode request =
         MediatorClient.createObject()
             .put("sql", sql)
-            .put("page_size", Long.MAX_VALUE)
-            .put("describe_columns", true)
             .put("allow_partial", allowPartial)
             .put("max_collection_size", maxCollectionSize)
             .put("snapshot", snapshot)

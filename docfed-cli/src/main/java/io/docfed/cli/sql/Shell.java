@@ -27,7 +27,7 @@ final class Shell {
       """
       End a statement with ; to run it. Tab completes, Ctrl-R searches the history, Ctrl-C cancels.
         \\d [TABLE]        list the tables, or the columns of one
-        \\format FORMAT    table, json, csv or raw-csv
+        \\format FORMAT    table, json, json-array, raw-csv, csv or tsv
         \\output [FILE]    write the next result to FILE
         \\partial on|off   answer without the unreachable sources
         \\?                show this help

@@ -1,5 +1,9 @@
 package io.docfed.cli.sql;
 
+import java.nio.charset.StandardCharsets;
+import java.io.OutputStreamWriter;
+import java.io.OutputStream;
+import java.io.InputStream;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -47,42 +51,74 @@ final class StatementRunner {
 
   /** Throws {@link CommandException} if the mediator refuses the statement or fails during it. */
   void run(String sql) throws IOException, InterruptedException {
+    Path file = options.output;
+    if (file == null) {
+      OutputFormat format = options.getPrintedFormat(isTerminal);
+      printSummary(queryRows(sql, format, new BufferedWriter(standardOutput)));
+      return;
+    }
+    FileType type = FileType.resolve(file, options.format);
+    JsonNode summary;
+    try (OutputFile outputFile = new OutputFile(file)) {
+      try (OutputStream output = outputFile.openStream(type.isGzipped())) {
+        summary =
+            type.format() == OutputFormat.XLSX
+                ? exportWorkbook(sql, output)
+                : exportText(sql, type.format(), output);
+      }
+      outputFile.commit();
+    }
+    printSummary(summary);
+  }
+
+  private JsonNode exportText(String sql, OutputFormat format, OutputStream output)
+      throws IOException, InterruptedException {
+    Writer writer = new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8));
+    if (format == OutputFormat.CSV) {
+      // Without a byte order mark, Excel does not read the file as UTF-8.
+      writer.write('\uFEFF');
+    }
+    return queryRows(sql, format, writer);
+  }
+
+  private JsonNode exportWorkbook(String sql, OutputStream output)
+      throws IOException, InterruptedException {
+    MediatorClient.StreamedResponse response =
+        sendRequest("/v1/spreadsheets", options.createRequest(sql), sql);
+    try (InputStream body = response.body()) {
+      body.transferTo(output);
+    }
+    return MAPPER.readTree(response.headers().firstValue("docfed-summary").orElseThrow());
+  }
+
+  /** Asks for one page of any size, which is streamed, so that a sort runs only once. */
+  private JsonNode queryRows(String sql, OutputFormat format, Writer output)
+      throws IOException, InterruptedException {
+    ObjectNode request =
+        options.createRequest(sql).put("page_size", Long.MAX_VALUE).put("describe_columns", true);
+    try (JsonParser body = MAPPER.createParser(sendRequest("/v1/query", request, sql).body())) {
+      return printRows(body, format.createPrinter(output), output, sql);
+    }
+  }
+
+  /** Returns a successful response, whose body the caller closes. */
+  private MediatorClient.StreamedResponse sendRequest(String path, JsonNode request, String sql)
+      throws IOException, InterruptedException {
     MediatorClient.StreamedResponse response =
         client.openStream(
             client
-                .createRequest("/v1/query")
+                .createRequest(path)
                 .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(options.createRequest(sql).toString())));
-    try (JsonParser body = MAPPER.createParser(response.body())) {
-      if (response.statusCode() != 200) {
-        checkSuccess(response.statusCode(), MAPPER.readTree(body), sql);
-      }
-      Path file = options.output;
-      printSummary(
-          file == null
-              ? printRows(body, new BufferedWriter(standardOutput), sql)
-              : exportRows(body, file, sql));
+                .POST(HttpRequest.BodyPublishers.ofString(request.toString())));
+    if (response.statusCode() != 200) {
+      checkSuccess(response.statusCode(), MAPPER.readTree(response.body()), sql);
     }
+    return response;
   }
 
-  private JsonNode exportRows(JsonParser body, Path file, String sql) throws IOException {
-    try (OutputFile outputFile = new OutputFile(file)) {
-      JsonNode summary;
-      try (Writer output = outputFile.openWriter()) {
-        if (options.getFormat(isTerminal) == OutputFormat.CSV) {
-          // Without a byte order mark, Excel does not read the file as UTF-8.
-          output.write('\uFEFF');
-        }
-        summary = printRows(body, output, sql);
-      }
-      outputFile.commit();
-      return summary;
-    }
-  }
-
-  /** Returns the response's other fields, with row_count and unmarked_truncation_count. */
-  private JsonNode printRows(JsonParser body, Writer output, String sql) throws IOException {
-    RowPrinter printer = options.getFormat(isTerminal).createPrinter(output);
+  /** Returns the response's other fields, with row_count and truncated_row_count. */
+  private JsonNode printRows(JsonParser body, RowPrinter printer, Writer output, String sql)
+      throws IOException {
     ObjectNode summary = MAPPER.createObjectNode();
     long rowCount = 0;
     try {
@@ -114,7 +150,7 @@ final class StatementRunner {
     checkSuccess(200, summary, sql);
     return summary
         .put("row_count", rowCount)
-        .put("unmarked_truncation_count", printer.getUnmarkedTruncationCount());
+        .put("truncated_row_count", printer.getUnmarkedTruncationCount());
   }
 
   /** A PrintWriter hides failures, such as a full disk or a pipe that head has closed. */
@@ -135,7 +171,7 @@ final class StatementRunner {
           "WARNING: these read-only sources were read without a snapshot: "
               + join(summary.path("unversioned_sources")));
     }
-    long truncationCount = summary.path("unmarked_truncation_count").asLong();
+    long truncationCount = summary.path("truncated_row_count").asLong();
     long rowCount = summary.path("row_count").asLong();
     if (truncationCount > 0) {
       messages.printf(

@@ -143,7 +143,7 @@ class ShellTest {
     run(null);
 
     assertThat(Files.readString(options.output))
-        .isEqualTo("\uFEFF\"lines\"\r\n\"" + items + "\"\r\n");
+        .isEqualTo("\"lines\"\r\n\"" + items + "\"\r\n");
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.docfed.mediator.load;
 
+import io.docfed.model.value.TimestampText;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.docfed.model.DocfedException;
@@ -36,6 +37,10 @@ public final class CsvDates {
   private static final Pattern LITERAL_OR_YEAR = Pattern.compile(LITERAL + "|y");
   private static final Pattern REPEATED_FIELD = Pattern.compile("([dMHhms])(?!\\1).*\\1");
   private static final Pattern TWO_DIGIT_YEAR = Pattern.compile("(?<!u)uu(?!u)");
+
+  /** The start of a pattern that has the date before the time. */
+  private static final Pattern DATE_PART = Pattern.compile("[^\\p{Alpha}'\\[]*+([dDMLuE]++[^\\p{Alpha}'\\[]*+)*?[dDMLu]++(?=[^dDMLu]*+$)");
+
   private static final CharMatcher TIME_LETTERS = CharMatcher.anyOf("aBhKkHmsSAnN");
   private static final ZonedDateTime PROBE =
       ZonedDateTime.of(2026, 11, 23, 14, 35, 47, 0, ZoneId.of("Europe/Paris"));
@@ -51,16 +56,21 @@ public final class CsvDates {
           .toList();
 
   /** Reads only the forms that need no pattern. */
-  public static final CsvDates UNAMBIGUOUS = new CsvDates(null, "dMu", false);
+  public static final CsvDates UNAMBIGUOUS = new CsvDates(null, null, "dMu", false);
 
   private final @Nullable DateTimeFormatter userFormat;
+
+  /** The user's pattern without its time of day, for a cell that has none. */
+  private final @Nullable DateTimeFormatter userDateFormat;
+
   private final boolean hasTwoDigitYear;
   private final boolean acceptsYearMonthDay;
   private final List<DateTimeFormatter> builtInFormats = new ArrayList<>(MONTH_NAMES);
 
   /** {@code fieldOrder} has the letters d, M and u in the order of the user's pattern. */
   private CsvDates(
-      @Nullable DateTimeFormatter userFormat, String fieldOrder, boolean hasTwoDigitYear) {
+      @Nullable DateTimeFormatter userFormat, @Nullable DateTimeFormatter userDateFormat, String fieldOrder, boolean hasTwoDigitYear) {
+    this.userDateFormat = userDateFormat;
     this.userFormat = userFormat;
     this.hasTwoDigitYear = hasTwoDigitYear;
     acceptsYearMonthDay = !fieldOrder.equals("udM");
@@ -99,8 +109,10 @@ public final class CsvDates {
     if (REPEATED_FIELD.matcher(letters).find()) {
       throw createPatternError(pattern, "it has one field twice");
     }
+    Matcher datePart = DATE_PART.matcher(strictPattern);
     return new CsvDates(
         format,
+        datePart.lookingAt() ? createFormatter(datePart.group()) : null,
         CharMatcher.anyOf("dMu").retainFrom(letters).replaceAll("(.)\\1+", "$1"),
         TWO_DIGIT_YEAR.matcher(letters).find());
   }
@@ -111,6 +123,9 @@ public final class CsvDates {
     try {
       String text =
           userFormat == null ? null : rewriteDate(name, userFormat, cell, hasTwoDigitYear);
+      if (text == null && userDateFormat != null && matchesWholeCell(userDateFormat, cell)) {
+        text = rewriteDate(name, userDateFormat, cell, hasTwoDigitYear);
+      }
       for (int i = 0; text == null && !isYearMonthDay && i < builtInFormats.size(); i++) {
         text = rewriteDate(name, builtInFormats.get(i), cell, false);
       }
@@ -132,6 +147,28 @@ public final class CsvDates {
             ? "%s: cannot tell the day, month and year of %s; write it as 2026-03-01, or pass a date format such as d/M/uuuu"
                 .formatted(name, quoted)
             : "%s: %s does not match the date format".formatted(name, quoted));
+  }
+
+  /** Returns the result of {@link #normalizeDate}, with the zone's offset unless it has one. */
+  static String applyZone(String name, String text, ZoneId zone) {
+    TimestampText parsed;
+    try {
+      parsed = TimestampText.parse(text);
+    } catch (DateTimeException _) {
+      // ValueParser reports it.
+      return text;
+    }
+    if (parsed == null || parsed.offset() != null) {
+      return text;
+    }
+    return DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(parsed.localTime())
+        + parsed.fraction().toPlainString().substring(1)
+        + getValidOffset(name, text, parsed.localTime(), zone);
+  }
+
+  private static boolean matchesWholeCell(DateTimeFormatter format, String cell) {
+    ParsePosition position = new ParsePosition(0);
+    return format.parseUnresolved(cell, position) != null && position.getIndex() == cell.length();
   }
 
   /** Returns null if the format does not match. A format without a time may match a prefix. */
@@ -159,12 +196,12 @@ public final class CsvDates {
       return null;
     }
     LocalDateTime localTime = date.atTime(time == null ? LocalTime.MIDNIGHT : time);
-    ZoneOffset offset = zone == null ? ZoneOffset.UTC : parsed.query(TemporalQueries.offset());
+    if (zone == null) {
+      return localTime.toString();
+    }
+    ZoneOffset offset = parsed.query(TemporalQueries.offset());
     return localTime
-        .atOffset(
-            offset != null
-                ? offset
-                : getOnlyOffset(name, cell, localTime, Objects.requireNonNull(zone)))
+        .atOffset(offset != null ? offset : getOnlyOffset(name, cell, localTime, zone))
         .toString();
   }
 
@@ -177,17 +214,23 @@ public final class CsvDates {
     if (zone instanceof ZoneOffset offset) {
       return offset;
     }
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime);
-    String problem;
     if (!Ascii.toUpperCase(cell).contains(Ascii.toUpperCase(zone.getId()))
         || !(zone.getId().contains("/") || zone.getRules().isFixedOffset())) {
-      problem = "does not give the offset, because zone names are ambiguous";
-    } else if (offsets.size() != 1) {
-      problem = (offsets.isEmpty() ? "does not exist in " : "occurs twice in ") + zone;
-    } else {
-      return offsets.getFirst();
+      throw createOffsetError(name, cell, "does not give the offset, because zone names are ambiguous");
     }
-    throw new DocfedException(
+    return getValidOffset(name, cell, localTime, zone);
+  }
+
+  private static ZoneOffset getValidOffset(String name, String cell, LocalDateTime localTime, ZoneId zone) {
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime);
+    if (offsets.size() != 1) {
+      throw createOffsetError(name, cell, (offsets.isEmpty() ? "does not exist in " : "occurs twice in ") + zone);
+    }
+    return offsets.getFirst();
+  }
+
+  private static DocfedException createOffsetError(String name, String cell, String problem) {
+    return new DocfedException(
         ErrorCode.INVALID_REQUEST,
         "%s: \"%s\" %s; write an offset such as +01:00, with XXX in --date-format"
             .formatted(name, cell, problem));

@@ -117,6 +117,7 @@ final class CsvFile {
                   delimiter,
                   numbers,
                   options.dates(),
+                  options.timeZone(),
                   options.dialect(),
                   mayBeExport(schema, fragment, names, lines.subList(i, lines.size())));
           CsvFile csv =

@@ -1,5 +1,6 @@
 package io.docfed.mediator.load;
 
+import com.google.common.base.CharMatcher;
 import io.docfed.mediator.load.CsvOptions.DecimalMark;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -26,6 +27,9 @@ final class CsvNumbers {
   /** The %g of printf, which writes a lowercase e, rounds no integer of up to six digits. */
   private static final Pattern SCIENTIFIC =
       Pattern.compile("[-+]?\\d(\\.\\d{1,30})?(E\\+|e\\+(?!0*[0-5]$))\\d{1,3}");
+
+  private static final Pattern UNIT_SYMBOL = Pattern.compile("[\\p{Sc}%]");
+  private static final CharMatcher NUMBER_CHARACTERS = CharMatcher.anyOf("0123456789+-.,eE");
 
   private static final int GROUP_DIGITS = 3;
   private static final String ADVICE = "; run docfed import with --decimal-mark point or comma";
@@ -71,7 +75,11 @@ final class CsvNumbers {
       checkConventions(name, cell);
       return text.replace(".", "").replace(',', '.');
     }
-    if (decimalMark == DecimalMark.COMMA && text.contains(".")) {
+    if (UNIT_SYMBOL.matcher(text).find()) {
+      throw createError(
+          name, cell, "has a currency symbol or a percent sign; format the column as a plain number");
+    }
+    if (decimalMark == DecimalMark.COMMA && text.contains(".") && NUMBER_CHARACTERS.matchesAllOf(text)) {
       throw createError(name, cell, "has a decimal point, but --decimal-mark is comma");
     }
     return text;

@@ -1,5 +1,6 @@
 package io.docfed.mediator.load;
 
+import java.time.ZoneId;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.DataType;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayBeExport whether the file is quoted like the output of docfed sql or COPY
  */
 record CsvValues(
-    String delimiter, CsvNumbers numbers, CsvDates dates, CsvDialect dialect, boolean mayBeExport) {
+    String delimiter, CsvNumbers numbers, CsvDates dates, @Nullable ZoneId timeZone, CsvDialect dialect, boolean mayBeExport) {
   /** Matches text that has backslashes, all of which are escapes of COPY's text format. */
   private static final Pattern ESCAPED_TEXT =
       Pattern.compile("(?:[^\\\\]*+\\\\[\\\\bfnrtv])++[^\\\\]*+");
@@ -33,9 +34,15 @@ record CsvValues(
           case VARCHAR -> parseText(field.name(), cell);
           case BOOLEAN -> cell;
           case INTEGER, BIGINT, DECIMAL -> normalizeNumber(field.name(), type, cell);
-          case DATE, TIMESTAMP -> dates.normalizeDate(field.name(), cell.strip());
+          case DATE -> dates.normalizeDate(field.name(), cell.strip());
+          case TIMESTAMP -> normalizeTimestamp(field.name(), cell.strip());
           default -> throw type.createNotStoredError();
         });
+  }
+
+  private String normalizeTimestamp(String name, String cell) {
+    String text = dates.normalizeDate(name, cell);
+    return timeZone == null ? text : CsvDates.applyZone(name, text, timeZone);
   }
 
   /** Returns whether files with this delimiter often have no quoting. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.ZoneId;
 import com.google.common.primitives.Bytes;
 import io.docfed.mediator.load.CsvOptions.DecimalMark;
 import io.docfed.model.Deadline;
@@ -47,6 +48,9 @@ class InputFileTest {
             office: {view: "SELECT id, note, placed, paid, quantity, total, weight, items, returned_items FROM orders"}
           """);
 
+  private static final CsvOptions AMSTERDAM_OPTIONS =
+      new CsvOptions(CsvDates.fromPattern("d-M-yyyy H:mm"), CsvDialect.AUTO, DecimalMark.AUTO, ZoneId.of("Europe/Amsterdam"));
+
   private final StagingShards shards = new StagingShards(FEDERATION);
   @TempDir private Path directory;
 
@@ -68,6 +72,8 @@ class InputFileTest {
           dd/MM/yyyy[ HH:mm]     | 01/03/2026              | paid   | 2026-03-01T00:00:00Z
           dd/MM/yyyy             | 01/03/2026 14:30        | paid   | 2026-03-01T14:30:00Z
           dd/MM/yyyy HH:mm       | 01/03/2026 00:00        | placed | 2026-03-01
+          d-M-yyyy H:mm          | 1-3-2026                | placed | 2026-03-01
+          M/d/yyyy, h:mm a       | 3/1/2026                | paid   | 2026-03-01T00:00:00Z
           yyyy/dd/MM             | 2026/02/03              | placed | 2026-03-02
           M/d/yyyy               | 2026-03-02              | placed | 2026-03-02
           d-M-y                  | 2026-03-02              | placed | 2026-03-02
@@ -88,8 +94,9 @@ class InputFileTest {
       delimiter = '|',
       textBlock =
           """
-          dd/MM/yyyy HH:mm | 01/03/2026 14:30    | line 2: placed: "2026-03-01T14:30Z" has a time of day
+          dd/MM/yyyy HH:mm | 01/03/2026 14:30    | line 2: placed: "2026-03-01T14:30" has a time of day
           dd/MM/yyyy HH    | 01/03/2026 00:30    | line 2: placed: "01/03/2026 00:30" does not match
+          M/d/yyyy h:mm a  | 3/1/2026 2:30       | line 2: placed: "3/1/2026 2:30" does not match
           MM.dd.yyyy       | 3.2.2026            | line 2: placed: "3.2.2026" does not match
           M/d/yyyy         | 3.2.2026            | line 2: placed: "3.2.2026" does not match
           yyyy/dd/MM       | 2026/2/3            | line 2: placed: "2026/2/3" does not match
@@ -336,6 +343,40 @@ class InputFileTest {
     } else {
       createImporter().importJsonLines(fileName, Files.newInputStream(file));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          € 1.234,50   | has a currency symbol
+          1.234,50 EUR | is not a
+          12.5%        | or a percent sign
+          1234.50      | has a decimal point, but --decimal-mark is comma
+          """)
+  void refusalOfANumberNamesItsCause(String cell, String expectedMessage) {
+    CsvOptions options = new CsvOptions(CsvDates.UNAMBIGUOUS, CsvDialect.AUTO, DecimalMark.COMMA);
+    assertRefused(() -> importCsv("id;total\n1;" + cell + "\n", options), expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1-7-2026 14:30, 2026-07-01T12:30:00Z",
+    "1-1-2026, 2025-12-31T23:00:00Z",
+    "2026-01-01 00:00:00.25, 2025-12-31T23:00:00.25Z",
+    "2026-07-01T14:30Z, 2026-07-01T14:30:00Z"
+  })
+  void timeZoneAppliesToTimestampsWithoutAnOffset(String cell, String expected) throws IOException {
+    importCsv("id,placed,paid\n1,1-1-2026," + cell + "\n", AMSTERDAM_OPTIONS);
+    assertFirstValue("paid", expected);
+    assertFirstValue("placed", "2026-01-01");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"29-3-2026 2:30, does not exist in", "25-10-2026 2:30, occurs twice in"})
+  void refusesLocalTimeThatTheTimeZoneSkipsOrRepeats(String cell, String expectedMessage) {
+    assertRefused(() -> importCsv("id,paid\n1," + cell + "\n", AMSTERDAM_OPTIONS), expectedMessage);
   }
 
   private void importItems(String fileName) throws IOException {

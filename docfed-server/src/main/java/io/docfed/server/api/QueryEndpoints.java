@@ -1,7 +1,11 @@
 package io.docfed.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.docfed.server.spreadsheet.ResultWorkbook;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -64,6 +68,10 @@ public final class QueryEndpoints {
       Stream.concat(
               FIRST_PAGE_FIELDS.stream(), Stream.of("cursor", "timeout_ms", "describe_columns"))
           .toList();
+  private static final List<String> SPREADSHEET_FIELDS =
+      List.of("sql", "parameters", "allow_partial", "max_collection_size", "use_views", "snapshot", "timeout_ms");
+  private static final String XLSX_TYPE =
+      "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet";
   private static final byte[] ROWS_START = "{\"rows\":[".getBytes(UTF_8);
 
   private final Supplier<Schema> schema;
@@ -77,6 +85,8 @@ public final class QueryEndpoints {
   public List<Route> listRoutes() {
     return List.of(
         Route.of(HttpMethod.POST, "/v1/query", Role.ANALYST, Operation.QUERY, this::runQuery),
+        Route.of(
+            HttpMethod.POST, "/v1/spreadsheets", Role.ANALYST, Operation.QUERY, this::exportSpreadsheet),
         Route.get(
             "/v1/documents/{type}/{id}", Role.ANALYST, Operation.DOCUMENT, this::getDocument));
   }
@@ -103,6 +113,31 @@ public final class QueryEndpoints {
       exchange.request().recordResult(rowCount, summary.snapshot());
       writeSummary(exchange, summary, describesColumns ? result.getColumns() : null);
     }
+  }
+
+  private void exportSpreadsheet(Exchange exchange) throws IOException {
+    JsonNode body = Json.parse(exchange.getBody());
+    JsonFields fields = new JsonFields(body, SPREADSHEET_FIELDS);
+    long timeoutMillis =
+        fields.getLong("timeout_ms", 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS);
+    boolean countsItems = fields.getLong("max_collection_size", 0, Integer.MAX_VALUE, 1) == 0;
+    ((ObjectNode) body).put("page_size", Long.MAX_VALUE);
+    ResultWorkbook workbook;
+    QuerySummary summary;
+    try (QueryResult result = startPage(exchange, fields, timeoutMillis)) {
+      QueryContext context = requireNonNull(exchange.request().findContext());
+      workbook = new ResultWorkbook(result, countsItems, context.createMeter());
+      summary = result.getSummary();
+    }
+    exchange.request().recordResult(workbook.getRowCount(), summary.snapshot());
+    ObjectNode description =
+        describeOutcome(exchange, summary)
+            .put("row_count", workbook.getRowCount())
+            .put("truncated_row_count", workbook.getTruncatedRowCount());
+    description.putObject("stats").put("elapsed_ms", getElapsedMillis(exchange));
+    exchange.setHeader("docfed-summary", description.toString());
+    exchange.setHeader(HttpHeaderNames.CONTENT_TYPE, XLSX_TYPE);
+    workbook.writeTo(exchange.asOutputStream());
   }
 
   private QueryResult startPage(Exchange exchange, JsonFields fields, long timeoutMillis) {
@@ -204,21 +239,7 @@ public final class QueryEndpoints {
   /** Ends the array of rows, and the body. */
   private static void writeSummary(
       Exchange exchange, QuerySummary summary, @Nullable List<ResultColumn> columns) {
-    ObjectNode trailer =
-        Json.createObject()
-            .put("snapshot", summary.snapshot())
-            .put("complete", summary.isComplete())
-            .putPOJO("unreachable_sources", summary.unreachableSources())
-            .put("next_cursor", summary.nextCursor());
-    if (!summary.unversionedSources().isEmpty()) {
-      trailer.putPOJO("unversioned_sources", summary.unversionedSources());
-    }
-    exchange
-        .request()
-        .getFreshnessBySource()
-        .forEach(
-            (source, time) ->
-                trailer.withObjectProperty("fresh_as_of").put(source, time.toString()));
+    ObjectNode trailer = describeOutcome(exchange, summary).put("next_cursor", summary.nextCursor());
     if (columns != null) {
       describeColumns(trailer.putArray("columns"), columns);
     }
@@ -227,7 +248,7 @@ public final class QueryEndpoints {
     }
     trailer
         .putObject("stats")
-        .put("elapsed_ms", BigDecimal.valueOf(exchange.request().getElapsedNanos() / 1000, 3))
+        .put("elapsed_ms", getElapsedMillis(exchange))
         .put("subquery_count", summary.stats().subqueryCount())
         .put("bytes_from_sources", summary.stats().bytesFromSources())
         .putPOJO("sources_contacted", summary.stats().sourcesContacted());
@@ -236,6 +257,28 @@ public final class QueryEndpoints {
     encoded[0] = ',';
     exchange.getBuffer().writeByte(']');
     exchange.getBuffer().writeBytes(encoded);
+  }
+
+  private static ObjectNode describeOutcome(Exchange exchange, QuerySummary summary) {
+    ObjectNode description =
+        Json.createObject()
+            .put("snapshot", summary.snapshot())
+            .put("complete", summary.isComplete())
+            .putPOJO("unreachable_sources", summary.unreachableSources());
+    if (!summary.unversionedSources().isEmpty()) {
+      description.putPOJO("unversioned_sources", summary.unversionedSources());
+    }
+    exchange
+        .request()
+        .getFreshnessBySource()
+        .forEach(
+            (source, time) ->
+                description.withObjectProperty("fresh_as_of").put(source, time.toString()));
+    return description;
+  }
+
+  private static BigDecimal getElapsedMillis(Exchange exchange) {
+    return BigDecimal.valueOf(exchange.request().getElapsedNanos() / 1000, 3);
   }
 
   private static void describeColumns(ArrayNode output, List<ResultColumn> columns) {

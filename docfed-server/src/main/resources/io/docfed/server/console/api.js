@@ -44,7 +44,7 @@ export function setToken(token) {
  * @property {string} [method]
  * @property {AbortSignal} [signal]
  * @property {number} [timeoutMillis] how long the mediator may work on the request
- * @property {(text: string) => unknown} [parseBody] replaces JSON.parse for a successful response
+ * @property {(response: Response) => Promise<unknown>} [readBody] reads a successful response instead of as JSON
  */
 
 /** @param {string} path @param {CallOptions} [options] @returns {Promise<any>} */
@@ -60,8 +60,7 @@ export async function callApi(path, options = {}) {
       body: body && JSON.stringify(body),
       signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
     });
-    const parseBody = (response.ok && options.parseBody) || JSON.parse;
-    answer = parseBody(await response.text());
+    answer = await (response.ok && options.readBody ? options.readBody(response) : response.json());
   } catch {
     // The connection failed or timed out, or a proxy answered instead of the mediator.
   }
@@ -81,20 +80,20 @@ export async function callApi(path, options = {}) {
 
 /**
  * Runs a query, or reads the next page of a cursor. Aborting the signal cancels it at the mediator.
- * @param {QueryRequest} request @param {AbortSignal} [signal] @param {CallOptions["parseBody"]} [parseBody]
+ * @param {QueryRequest} request @param {AbortSignal} [signal] @param {CallOptions["readBody"]} [readBody]
  * @returns {Promise<ResultPage>}
  */
-export function runQuery(request, signal, parseBody) {
+export function runQuery(request, signal, readBody) {
   const body = request.cursor ? request : { numbers_as_strings: true, ...request };
-  return callApi("query", { body, signal, parseBody, timeoutMillis: request.timeout_ms });
+  return callApi("query", { body, signal, readBody, timeoutMillis: request.timeout_ms });
 }
 
-/** @param {QueryRequest} request @param {AbortSignal} signal @param {CallOptions["parseBody"]} [parseBody] */
-export async function* readAllPages(request, signal, parseBody) {
-  let page = await runQuery(request, signal, parseBody);
+/** @param {QueryRequest} request @param {AbortSignal} signal @param {CallOptions["readBody"]} [readBody] */
+export async function* readAllPages(request, signal, readBody) {
+  let page = await runQuery(request, signal, readBody);
   yield page;
   while (page.next_cursor) {
-    page = await runQuery({ cursor: page.next_cursor, timeout_ms: request.timeout_ms }, signal, parseBody);
+    page = await runQuery({ cursor: page.next_cursor, timeout_ms: request.timeout_ms }, signal, readBody);
     yield page;
   }
 }

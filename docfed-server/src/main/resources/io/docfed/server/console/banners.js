@@ -4,10 +4,12 @@ import { createButton, createElement } from "./dom.js";
 
 /** @type {Record<string, string>} */
 const MESSAGES_BY_CODE = {
+  AUDIT_LOG_UNAVAILABLE: "The mediator cannot write its audit log, and refuses requests until it can.",
   COMMIT_LOG_UNAVAILABLE: "The commit log cannot be reached.",
   OVERLOADED: "The mediator is too busy.",
   SNAPSHOT_EXPIRED: "The snapshot of this result has expired.",
   TIMEOUT: "The request took too long, or was cancelled.",
+  VERSION_CONFLICT: "Someone else has amended the document meanwhile.",
 };
 
 /** The same request cannot succeed after one of these. */
@@ -28,6 +30,19 @@ export function createPartialBanner(sources, retry) {
   );
 }
 
+/** Offers a partial answer if the error is an outage. @param {unknown} error @param {(allowPartial: boolean) => void} rerun */
+export function createPartialButton(error, rerun) {
+  return hasErrorCode(error, "SOURCE_UNREACHABLE") && createButton("Show a partial answer", () => rerun(true));
+}
+
+/** Turns the mediator's message into a sentence, without the location in a request that the user never saw. @param {string} message */
+function formatSentence(message) {
+  const text = message.replace(/^(parameter \$\d+|(insert|upsert|delete)(\.\w+\[\d+\])?): /, "");
+  // A message can start with the name of a field, whose case must stay.
+  const start = /^[a-z]+ /.test(text) ? text[0].toUpperCase() : text[0];
+  return `${start}${text.slice(1)}${/[.?]$/.test(text) ? "" : "."}`;
+}
+
 /** @param {unknown} error */
 export function describeError(error) {
   if (!(error instanceof ApiError)) {
@@ -36,7 +51,7 @@ export function describeError(error) {
   const sources = error.unreachableSources;
   return sources.length > 0
     ? `The ${sources.length === 1 ? "source" : "sources"} ${sources.join(", ")} cannot be reached.`
-    : (MESSAGES_BY_CODE[error.code] ?? error.message);
+    : (MESSAGES_BY_CODE[error.code] ?? (error.position ? error.message : formatSentence(error.message)));
 }
 
 /** Offers `retry` unless it is certain to fail. @param {unknown} error @param {() => unknown} retry @param {...Child} content */

@@ -8,9 +8,14 @@ export function formatCount(count) {
   return Number(count).toLocaleString("en-US");
 }
 
+/** @param {number} count @param {string} singular @param {string} [plural] */
+export function formatQuantity(count, singular, plural = `${singular}s`) {
+  return `${formatCount(count)} ${count === 1 ? singular : plural}`;
+}
+
 /** @param {number} rowCount */
 export function formatRowCount(rowCount) {
-  return `${formatCount(rowCount)} ${rowCount === 1 ? "row" : "rows"}`;
+  return formatQuantity(rowCount, "row");
 }
 
 /** @param {number} byteCount */

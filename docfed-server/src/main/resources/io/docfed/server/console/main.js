@@ -7,7 +7,9 @@ import { apiEvents, callApi, createSignalSource, getToken, hasErrorCode, setToke
 import { createBanner, createErrorBanner, describeError } from "./banners.js";
 import { createDocumentPage } from "./document/document-page.js";
 import { createButton, createElement, setChildren } from "./dom.js";
+import { parseLink } from "./links.js";
 import { getDocumentLink } from "./schema.js";
+import { restoreScrollState, saveScrollState } from "./scroll-state.js";
 import { createSearchPage } from "./search/search-page.js";
 import { createSourcesPage } from "./sources/sources-page.js";
 import { createSqlPage } from "./sql/sql-page.js";
@@ -44,26 +46,35 @@ function showPages(schema, user) {
   const sqlPage = createSqlPage(schema);
   const searchPage = createSearchPage(schema, sqlPage.replaceSql);
 
+  /** Returns the page that the URL names, or the reason that it names none. @param {AbortSignal} signal */
+  function openPage(signal) {
+    let link;
+    try {
+      link = parseLink(schema, location.hash);
+    } catch (error) {
+      return { page: createBanner("error", `This link cannot be opened. ${describeError(error)}`) };
+    }
+    const { name, id, text = null } = link;
+    if (id !== undefined) {
+      return { name, page: createDocumentPage({ schema, user, id, signal }) };
+    } else if (name === "sources") {
+      return { name, page: createSourcesPage(schema, signal) };
+    }
+    const queryPage = name === "sql" ? sqlPage : searchPage;
+    queryPage.state.openLink(text);
+    return { name, page: queryPage.element };
+  }
+
   window.onhashchange = () => {
     removeForeignLink();
     markHistoryEntry();
-    const [path, query] = location.hash.split("?");
-    const [, name = "search", id = ""] = path.split("/");
-    const signal = renewPageSignal();
-    let page;
-    if (name === "document") {
-      page = createDocumentPage({ schema, user, id: decodeURIComponent(id), signal });
-    } else if (name === "sources") {
-      page = createSourcesPage(schema, signal);
-    } else {
-      const queryPage = name === "sql" ? sqlPage : searchPage;
-      queryPage.state.openLink(new URLSearchParams(query).get("q"));
-      page = queryPage.element;
-    }
+    const { name, page } = openPage(renewPageSignal());
     if (page.parentNode !== main) {
+      if (main.lastElementChild) saveScrollState(main.lastElementChild);
       setChildren(main, page);
       main.tabIndex = -1;
       main.focus({ preventScroll: true });
+      restoreScrollState(page);
     }
     const links = [
       ["Search", searchPage.state.getLink()],
@@ -71,7 +82,7 @@ function showPages(schema, user) {
       ["Sources", "#/sources"],
       ...listDraftIds(user)
         .map((draftId) => [`Draft ${draftId}`, getDocumentLink(draftId)])
-        .filter(([, href]) => href !== path),
+        .filter(([, href]) => href !== location.hash),
     ];
     setChildren(
       navigation,

@@ -71,6 +71,14 @@ type Plan = {
 
 type Change = { collection: string | null; key: Value; sources: string[]; before: Row | null; after: Row | null };
 type ChangeList = { changes: Change[]; changes_truncated: boolean };
+type UnmappedData = {
+  source: string;
+  table: string;
+  column: string | null;
+  action: "delete" | "unlink" | "update";
+  row_count: number;
+};
+type Preview = ChangeList & { unmapped_data: UnmappedData[] };
 type PastAmendment = ChangeList & { version: number; operation: string; user: string; time: string; reason: string };
 type HistoryPage = { amendments: PastAmendment[]; next_before: number | null };
 

@@ -2,6 +2,9 @@ package io.docfed.systemtests.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Connection;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
 import com.sun.net.httpserver.HttpExchange;
@@ -53,6 +56,7 @@ final class ConsoleFederation implements AutoCloseable {
       outageServer =
           HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
       outageServer.createContext("/", this::handleOutageRequest);
+      outageServer.createContext("/treasury-sql", exchange -> runSql(postgres.getServer(), exchange));
       outageServer.start();
       resources.register(() -> outageServer.stop(0));
     } catch (Exception | AssertionError e) {
@@ -85,6 +89,26 @@ final class ConsoleFederation implements AutoCloseable {
         exchange.sendResponseHeaders(500, 0);
         exchange.getResponseBody().write(e.toString().getBytes(UTF_8));
       }
+    }
+  }
+
+  /** Runs the request's body in the treasury's database, and answers with the first value. */
+  private static void runSql(LocalPostgres postgres, HttpExchange exchange) throws IOException {
+    String sql = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    int status = 200;
+    String answer = "";
+    try (Connection connection = postgres.connect("treasury");
+        Statement statement = connection.createStatement()) {
+      if (statement.execute(sql) && statement.getResultSet().next()) {
+        answer = statement.getResultSet().getString(1);
+      }
+    } catch (SQLException e) {
+      status = 500;
+      answer = e.toString();
+    }
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(answer.getBytes(UTF_8));
     }
   }
 

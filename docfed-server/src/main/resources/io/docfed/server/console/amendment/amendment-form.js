@@ -10,6 +10,7 @@ import { markInvalidValue, markRepeatedKeys, markExistingKeys, readVersion } fro
 import { rebaseDraft } from "./rebase.js";
 import { createRowEditor, formatRowTitle } from "./row-editor.js";
 import { splitUnavailableEdits } from "./unavailable-edits.js";
+import { createUnmappedDataBanner } from "./unmapped-data.js";
 
 /** Covers the mediator's queue and its wait for the commit log. */
 const COMMIT_TIMEOUT_MILLIS = 60_000;
@@ -241,12 +242,13 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
         await showEmptyPreview(collisionNotes, signal);
         return;
       }
-      /** @type {ChangeList} */
+      /** @type {Preview} */
       const preview = await callApi("amendment-previews?numbers_as_strings=true", { body, signal });
       const amendment = { ...body, amendment_id: generateAmendmentId() };
       showOutcome(
         collisionNotes,
         createChangeTable(schema, preview.changes),
+        createUnmappedDataBanner(preview.unmapped_data),
         preview.changes_truncated && createElement("p.muted", "Further rows change, and are not shown."),
         createButton("Commit", () => commitAmendment(amendment), ".primary"),
       );
@@ -289,6 +291,8 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
         return;
       } else if (hasErrorCode(error, "ALREADY_EXISTS")) {
         await markExistingKeys(schema, id, editors, signal);
+      } else if (hasErrorCode(error, "NOT_FOUND")) {
+        cause = new Error("The document has been dropped, or is now hidden from you.");
       }
     } catch (lookupError) {
       if (signal.aborted) return;

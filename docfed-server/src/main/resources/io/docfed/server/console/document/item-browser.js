@@ -42,6 +42,7 @@ export function createItemBrowser({
   onSnapshotExpired,
 }) {
   const keyField = getKeyField(collection);
+  const keyName = formatName(keyField.name).toLowerCase();
   const tableSlot = createElement("div");
   const status = createElement("div.muted", { role: "status" });
   const renewSignal = createSignalSource();
@@ -69,10 +70,11 @@ export function createItemBrowser({
     const key = keyText ? parseValue(keyField, keyText) : {};
     setChildren(status, createElement("progress", { ariaLabel: "Loading" }));
     try {
-      const [matchCount, firstMatches, index] = await Promise.all([
+      const [matchCount, firstMatches, index, hasKey] = await Promise.all([
         searchText ? reader.countItems() : count,
         searchText ? reader.readItems(0, BLOCK_SIZE) : firstItems,
         key.value === undefined ? position.firstIndex : reader.findIndex(key.value),
+        key.value !== undefined && reader.hasKey(key.value),
       ]);
       const table = createItemTable({
         collection,
@@ -86,11 +88,12 @@ export function createItemBrowser({
       delete position.keyText;
       setChildren(
         status,
-        key.problem ??
-          (searchText && `${formatCount(matchCount)} of ${formatCount(count)} items contain "${searchText}".`),
+        key.problem,
+        key.value !== undefined && !hasKey && `No item has the ${keyName} ${keyText}.`,
+        searchText && `${formatCount(matchCount)} of ${formatCount(count)} items contain "${searchText}".`,
       );
       setChildren(tableSlot, matchCount > 0 && table.element);
-      table.scrollToIndex(index, key.value !== undefined);
+      table.scrollToIndex(index, hasKey);
     } catch (error) {
       if (!signal.aborted) showError(error, showItems);
     }
@@ -100,7 +103,7 @@ export function createItemBrowser({
     Object.assign(position, { searchText, firstIndex: 0 });
     showItems();
   });
-  const lookupForm = createLookupForm(`Go to ${formatName(keyField.name).toLowerCase()}`, "", "Go", (keyText) => {
+  const lookupForm = createLookupForm(`Go to ${keyName}`, "", "Go", (keyText) => {
     find.input.value = "";
     Object.assign(position, { searchText: "", keyText });
     showItems();

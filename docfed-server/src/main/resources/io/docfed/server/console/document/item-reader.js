@@ -26,6 +26,9 @@ export function createItemReader({ schema, id, snapshot, signal }, collection, s
 
     countItems: async () => Number((await readRows(`SELECT count(*) ${scope}`))[0].count),
 
+    /** @param {Value} keyValue */
+    hasKey: async (keyValue) => (await readRows(`SELECT ${key} ${scope} AND ${key} = ${first}`, keyValue)).length > 0,
+
     /** Returns the index that an item with this key has or would have. @param {Value} keyValue */
     findIndex: async (keyValue) =>
       Number((await readRows(`SELECT count(*) ${scope} AND ${key} < ${first}`, keyValue))[0].count),

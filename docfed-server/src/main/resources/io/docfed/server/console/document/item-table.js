@@ -92,7 +92,7 @@ export function createItemTable({ collection, count, firstItems, readItems, crea
 
   /** The table must be in the document. @param {number} index @param {boolean} [isMarked] */
   function scrollToIndex(index, isMarked = false) {
-    markedIndex = isMarked ? Math.min(index, count - 1) : -1;
+    markedIndex = isMarked ? index : -1;
     firstIndex = Math.min(index, lastFirstIndex);
     viewport.scrollTop = (firstIndex / lastFirstIndex) * getScrollRange();
     showVisibleRows();

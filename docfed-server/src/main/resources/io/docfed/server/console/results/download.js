@@ -1,4 +1,4 @@
-// Saves all pages of a result as one CSV or JSON file.
+// Saves all pages of a result as one XLSX, CSV or JSON file.
 import { callApi, readAllPages } from "../api.js";
 import { createElement } from "../dom.js";
 import { getItemCount } from "./result-table.js";
@@ -8,19 +8,11 @@ const DOCUMENT_PAGE_SIZE = 500;
 const PAGE_TIMEOUT_MILLIS = 600_000;
 const URL_LIFETIME_MILLIS = 60_000;
 
-/** Without it, Excel does not read a CSV file as UTF-8. */
-const BYTE_ORDER_MARK = "\uFEFF";
-
-/** Any number but a short integer without leading zeros, as in CsvDialect.java. */
-const ALTERED_NUMBER =
-  /^(?!(0|[1-9]\d{0,10})$)\(?\p{Sc}?(\d{1,3}([.,]\d{3}){1,6}([.,]\d*)?|\d+([.,]\d*)?|[.,]\d+)([eE][+-]?\d+)?\s?[%\p{Sc}]?\)?$/u;
 const MAX_NAMED_SOURCES = 5;
 
-/** Quotes text, and keeps a spreadsheet from reading it as a formula or another number. @param {string} text */
+/** @param {string} text */
 function formatCsvText(text) {
-  const rest = text.replace(/^'+/, "");
-  const needsEscape = /^([\t\r\n]|\s*[=+\-@＝＋－＠])/.test(rest) || ALTERED_NUMBER.test(rest.trim());
-  return `"${needsEscape ? "'" : ""}${text.replaceAll('"', '""')}"`;
+  return `"${text.replaceAll('"', '""')}"`;
 }
 
 /** @param {string[]} unreachableSources */
@@ -45,9 +37,10 @@ function formatCsvCell(row, { name, type }) {
 /**
  * Keeps the rows' JSON as the mediator wrote it, because parsing rounds large ids and drops trailing zeros.
  * The body starts with `rows`, and `snapshot` follows it. No string can hold that unescaped quote.
- * @param {string} text
+ * @param {Response} response
  */
-function parseKeepingRowsText(text) {
+async function readKeepingRowsText(response) {
+  const text = await response.text();
   return { ...JSON.parse(text), rowsText: text.slice('{"rows":['.length, text.lastIndexOf('],"snapshot":')) };
 }
 
@@ -56,8 +49,8 @@ function createCsvFormat(columns) {
   const headings = columns.map(({ name, type }) => formatCsvText(type === null ? `${name}_count` : name));
   return {
     options: { page_size: ROW_PAGE_SIZE, max_collection_size: 0 },
-    parseBody: undefined,
-    start: `${BYTE_ORDER_MARK}${headings.join(",")}`,
+    readBody: undefined,
+    start: headings.join(","),
     /** @param {ResultPage} page */
     formatRows: ({ rows }) => rows.map((row) => `\r\n${columns.map((column) => formatCsvCell(row, column)).join(",")}`),
     separator: "",
@@ -70,7 +63,7 @@ function createJsonFormat(columns) {
   const hasCollections = columns.some(({ type }) => type === null);
   return {
     options: { page_size: hasCollections ? DOCUMENT_PAGE_SIZE : ROW_PAGE_SIZE, numbers_as_strings: false },
-    parseBody: parseKeepingRowsText,
+    readBody: readKeepingRowsText,
     start: "[",
     /** @param {ResultPage & {rowsText?: string}} page */
     formatRows: ({ rowsText = "" }) => [rowsText],
@@ -80,9 +73,43 @@ function createJsonFormat(columns) {
 }
 
 /**
+ * @param {ReturnType<typeof createCsvFormat | typeof createJsonFormat>} format @param {QueryRequest} request
+ * @param {AbortSignal} signal @param {(rowCount: number) => void} onProgress
+ */
+async function readTextFile(format, request, signal, onProgress) {
+  // A browser can move a Blob to disk, so the file need not fit in the tab's memory.
+  const parts = [new Blob([format.start])];
+  let rowCount = 0;
+  /** @type {string[]} */
+  let unreachableSources = [];
+  const pageRequest = { ...request, ...format.options, timeout_ms: PAGE_TIMEOUT_MILLIS };
+  for await (const page of readAllPages(pageRequest, signal, format.readBody)) {
+    const separator = rowCount > 0 && page.rows.length > 0 ? format.separator : "";
+    parts.push(new Blob([separator, ...format.formatRows(page)]));
+    rowCount += page.rows.length;
+    unreachableSources = page.unreachable_sources;
+    onProgress(rowCount);
+  }
+  return { file: new Blob([...parts, format.end]), unreachableSources };
+}
+
+/** @param {QueryRequest} request @param {AbortSignal} signal */
+function readWorkbook(request, signal) {
+  return callApi("spreadsheets", {
+    body: { ...request, max_collection_size: 0, timeout_ms: PAGE_TIMEOUT_MILLIS },
+    signal,
+    timeoutMillis: PAGE_TIMEOUT_MILLIS,
+    readBody: async (response) => ({
+      file: await response.blob(),
+      unreachableSources: JSON.parse(response.headers.get("docfed-summary") ?? "").unreachable_sources,
+    }),
+  });
+}
+
+/**
  * Saves nothing unless every page arrives. Returns the sources that the file lacks.
  * @param {object} download
- * @param {"csv" | "json"} download.extension
+ * @param {"xlsx" | "csv" | "json"} download.extension
  * @param {string} download.baseName
  * @param {QueryRequest} download.request names the snapshot
  * @param {ResultColumn[]} download.columns
@@ -91,24 +118,14 @@ function createJsonFormat(columns) {
  * @param {(rowCount: number) => void} download.onProgress
  */
 export async function downloadResult({ extension, baseName, request, columns, user, signal, onProgress }) {
-  const format = extension === "csv" ? createCsvFormat(columns) : createJsonFormat(columns);
-  // A browser can move a Blob to disk, so the file need not fit in the tab's memory.
-  const parts = [new Blob([format.start])];
-  let rowCount = 0;
-  /** @type {string[]} */
-  let unreachableSources = [];
-  const pageRequest = { ...request, ...format.options, timeout_ms: PAGE_TIMEOUT_MILLIS };
-  for await (const page of readAllPages(pageRequest, signal, format.parseBody)) {
-    const separator = rowCount > 0 && page.rows.length > 0 ? format.separator : "";
-    parts.push(new Blob([separator, ...format.formatRows(page)]));
-    rowCount += page.rows.length;
-    unreachableSources = page.unreachable_sources;
-    onProgress(rowCount);
-  }
+  const createFormat = extension === "csv" ? createCsvFormat : createJsonFormat;
+  const { file, unreachableSources } = await (extension === "xlsx"
+    ? readWorkbook(request, signal)
+    : readTextFile(createFormat(columns), request, signal, onProgress));
   if (JSON.stringify(await callApi("me", { signal })) !== JSON.stringify(user)) {
     throw new Error("Your rights have changed since this result was read. Run the query again.");
   }
-  const href = URL.createObjectURL(new Blob([...parts, format.end]));
+  const href = URL.createObjectURL(file);
   const download = `${baseName}${formatPartialSuffix(unreachableSources)}.${extension}`;
   createElement("a", { href, download }).click();
   setTimeout(() => URL.revokeObjectURL(href), URL_LIFETIME_MILLIS);

@@ -1,4 +1,5 @@
 // Keeps the query that a page last ran in the URL, and later edits in the tab's session storage.
+import { formatQueryLink } from "../links.js";
 
 /**
  * @param {object} page
@@ -30,7 +31,7 @@ export function createQueryState({ pageName, results, getText, setText, run }) {
   }
 
   function getLink() {
-    return `#/${pageName}${saved.linkedText === null ? "" : `?${new URLSearchParams({ q: saved.linkedText })}`}`;
+    return formatQueryLink(pageName, saved.linkedText);
   }
 
   return {

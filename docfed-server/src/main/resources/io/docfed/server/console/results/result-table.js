@@ -18,9 +18,15 @@ export function createResultTable(schema, columns, hasPlainHeadings) {
   const table = createTable(tableColumns, []);
   table.classList.add("results");
 
-  /** @param {ResultRow} row @param {ResultColumn} column */
-  function createCell(row, { name, type }) {
-    if (row._missing?.[name] || !Object.hasOwn(row, name)) {
+  // In a partial answer, the NULL of any other column may be an aggregate of rows that are missing.
+  const storedNames = columns.some(({ name }) => name === schema.identity.name)
+    ? schema.fragments.flatMap(({ fields }) => fields.map(({ name }) => name))
+    : [];
+
+  /** @param {ResultRow} row @param {ResultColumn} column @param {boolean} isComplete */
+  function createCell(row, { name, type }, isComplete) {
+    const isUncertain = !isComplete && row[name] === null && !storedNames.includes(name);
+    if (isUncertain || row._missing?.[name] || !Object.hasOwn(row, name)) {
       return createElement("span.null", "unknown");
     } else if (name === schema.identity.name && row[name] !== null) {
       return createElement("a", { href: getDocumentLink(row[name]) }, row[name]);
@@ -28,10 +34,10 @@ export function createResultTable(schema, columns, hasPlainHeadings) {
     return Array.isArray(row[name]) ? formatCount(getItemCount(row, name)) : createValue(row[name], type ?? undefined);
   }
 
-  /** @param {ResultRow[]} rows */
-  function appendRows(rows) {
+  /** @param {ResultRow[]} rows @param {boolean} isComplete whether every source has answered */
+  function appendRows(rows, isComplete) {
     for (const row of rows) {
-      const cells = shownColumns.map((column) => createCell(row, column));
+      const cells = shownColumns.map((column) => createCell(row, column, isComplete));
       table.tBodies[0].append(createRow(tableColumns, cells));
     }
   }

@@ -1,7 +1,7 @@
 // Runs a query, and shows its rows, its plan or its failure.
 import { amendmentEvents } from "../amendment/drafts.js";
-import { callApi, createSignalSource, hasErrorCode, runQuery } from "../api.js";
-import { createBanner, createErrorBanner, createPartialBanner } from "../banners.js";
+import { callApi, createSignalSource, runQuery } from "../api.js";
+import { createBanner, createErrorBanner, createPartialBanner, createPartialButton } from "../banners.js";
 import { createButton, createElement, setChildren, setChildrenKeepingFocus } from "../dom.js";
 import { createPlanView } from "./plan-view.js";
 import { createRowsCard } from "./rows-card.js";
@@ -20,7 +20,7 @@ export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
   const content = createElement("div");
   const outdatedNotice = createBanner(
     "warning",
-    "The query above has been edited. This is the result before the edit.",
+    "The query above has been edited. What follows is from before the edit.",
   );
   const noticeSlot = createElement("div");
   const element = createElement("div", outdatedNotice, noticeSlot, content);
@@ -32,14 +32,14 @@ export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
   /** @param {boolean} value */
   function setOutdated(value) {
     isOutdated = value;
-    outdatedNotice.hidden = !(isOutdated && hasAnswer);
+    outdatedNotice.hidden = !(isOutdated && content.hasChildNodes());
   }
 
   /** @param {boolean} isAnswer @param {...Child} children */
   function showContent(isAnswer, ...children) {
     hasAnswer = isAnswer;
-    setOutdated(isOutdated);
     setChildrenKeepingFocus(content, children);
+    setOutdated(isOutdated);
   }
 
   function clear() {
@@ -86,7 +86,7 @@ export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
               firstPage,
               hasPlainHeadings,
               user,
-              rerun: retry,
+              rerun,
               onDownloadAborted,
               signal,
             }),
@@ -94,9 +94,7 @@ export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
     } catch (error) {
       if (!signal.aborted) {
         onError?.(error);
-        const offersPartial = !allowPartial && hasErrorCode(error, "SOURCE_UNREACHABLE");
-        const partialButton = offersPartial && createButton("Show a partial answer", () => rerun(true));
-        showContent(false, createErrorBanner(error, retry, partialButton));
+        showContent(false, createErrorBanner(error, retry, !allowPartial && createPartialButton(error, rerun)));
       }
     }
   }

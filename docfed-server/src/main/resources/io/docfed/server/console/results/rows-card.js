@@ -1,8 +1,8 @@
 // The rows of one result, with their total, further pages and downloads, all at the first page's snapshot.
 import { hasErrorCode, readAllPages, runQuery } from "../api.js";
-import { createErrorBanner, createPartialBanner } from "../banners.js";
+import { createErrorBanner, createPartialBanner, createPartialButton } from "../banners.js";
 import { createButton, createCard, createElement, setChildren, setChildrenKeepingFocus } from "../dom.js";
-import { formatBytes, formatCount, formatRowCount } from "../format.js";
+import { formatBytes, formatCount, formatQuantity, formatRowCount } from "../format.js";
 import { downloadResult } from "./download.js";
 import { createResultTable } from "./result-table.js";
 
@@ -11,9 +11,16 @@ const AUTOMATIC_COUNT_TIMEOUT_MILLIS = 2000;
 const COUNT_TIMEOUT_MILLIS = 600_000;
 const COUNT_PAGE_SIZE = 10_000;
 
+const DOWNLOAD_HINTS = {
+  xlsx: "For spreadsheets.",
+  csv: "For programs. A spreadsheet would change codes, and run text as formulas.",
+  json: "For programs, with whole documents.",
+};
+
 /** @param {ResultPage} page */
 function describeWork({ stats, snapshot }) {
-  const work = `${stats.subquery_count} subqueries to ${stats.sources_contacted.length} sources · ${formatBytes(stats.bytes_from_sources)}`;
+  const subqueries = formatQuantity(stats.subquery_count, "subquery", "subqueries");
+  const work = `${subqueries} to ${formatQuantity(stats.sources_contacted.length, "source")} · ${formatBytes(stats.bytes_from_sources)}`;
   return [`${stats.elapsed_ms.toFixed(1)} ms`, stats.subquery_count > 0 && work, `snapshot ${snapshot}`]
     .filter(Boolean)
     .join(" · ");
@@ -27,7 +34,7 @@ function describeWork({ stats, snapshot }) {
  * @param {ResultPage} options.firstPage
  * @param {boolean} options.hasPlainHeadings
  * @param {User} options.user
- * @param {() => void} options.rerun
+ * @param {(allowPartial: boolean) => void} options.rerun
  * @param {() => void} options.onDownloadAborted is called if the signal ends a download
  * @param {AbortSignal} options.signal
  */
@@ -58,7 +65,11 @@ export function createRowsCard({
 
   /** @param {string[]} sources */
   function showUnreachableSources(sources) {
-    if (sources.length > 0) setChildren(partialNotice, createPartialBanner(sources, rerun));
+    if (sources.length > 0)
+      setChildren(
+        partialNotice,
+        createPartialBanner(sources, () => rerun(false)),
+      );
   }
 
   function showCounts() {
@@ -84,8 +95,9 @@ export function createRowsCard({
       if (progress.parentNode === slot) setChildrenKeepingFocus(slot, buttons);
     } catch (error) {
       if (slot === downloadSlot && signal.aborted) onDownloadAborted();
-      const retry = hasErrorCode(error, "SNAPSHOT_EXPIRED") ? rerun : () => runTask(slot, label, task);
-      setChildrenKeepingFocus(slot, buttons, !taskSignal.aborted && createErrorBanner(error, retry));
+      const retry = () => (hasErrorCode(error, "SNAPSHOT_EXPIRED") ? rerun(false) : runTask(slot, label, task));
+      const partialButton = !request.allow_partial && createPartialButton(error, rerun);
+      setChildrenKeepingFocus(slot, buttons, !taskSignal.aborted && createErrorBanner(error, retry, partialButton));
     }
   }
 
@@ -108,7 +120,7 @@ export function createRowsCard({
   /** @param {ResultPage} page */
   function appendPage(page) {
     const cursor = page.next_cursor;
-    table.appendRows(page.rows);
+    table.appendRows(page.rows, page.complete);
     shownCount += page.rows.length;
     if (!cursor) totalCount = shownCount;
     showUnreachableSources(page.unreachable_sources);
@@ -121,21 +133,22 @@ export function createRowsCard({
     setChildrenKeepingFocus(moreSlot, cursor && createButton("Load more", () => loadMore(cursor)));
   }
 
-  /** @param {"csv" | "json"} extension */
+  /** @param {keyof typeof DOWNLOAD_HINTS} extension */
   function createDownloadButton(extension) {
     const download = { extension, baseName: `${schema.type}-snapshot-${firstPage.snapshot}`, columns, user };
-    return createButton(`Download ${extension.toUpperCase()}`, () =>
+    const button = createButton(`Download ${extension.toUpperCase()}`, () =>
       runTask(downloadSlot, "Downloading…", async (taskSignal, onProgress) =>
         showUnreachableSources(
           await downloadResult({ ...download, request: snapshotRequest, signal: taskSignal, onProgress }),
         ),
       ),
     );
+    return Object.assign(button, { title: DOWNLOAD_HINTS[extension] });
   }
 
   const countAll = () => runTask(countSlot, "Counting…", (...task) => countRows(COUNT_TIMEOUT_MILLIS, ...task));
   setChildren(countSlot, createButton("Count all", countAll, ".link"));
-  setChildren(downloadSlot, createDownloadButton("csv"), createDownloadButton("json"));
+  setChildren(downloadSlot, createDownloadButton("xlsx"), createDownloadButton("csv"), createDownloadButton("json"));
   appendPage(firstPage);
   if (countSql && totalCount === undefined) {
     // After a failure, "Count all" remains, and reports its cause.

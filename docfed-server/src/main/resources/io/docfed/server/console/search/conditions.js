@@ -2,7 +2,7 @@
 import { createButton, createElement, createSelect, setChildren } from "../dom.js";
 import { formatName } from "../format.js";
 import { getCollections, getHeader, isNumericType } from "../schema.js";
-import { createSearchControl } from "../values/controls.js";
+import { INCOMPLETE_TEXT, createSearchControl } from "../values/controls.js";
 import { formatUnambiguously } from "../values/parse-number.js";
 import { parseValue } from "../values/parse-value.js";
 import { createValueInput } from "../values/value-input.js";
@@ -17,6 +17,12 @@ const QUANTIFIERS = [
   ["EXISTS", "Has"],
   ["NOT EXISTS", "Has no"],
 ];
+
+/** Throws if a link's object has another key, whose meaning would be lost. @param {object} state @param {string[]} keys */
+export function checkKeys(state, keys) {
+  const unknownKey = Object.keys(state).find((key) => !keys.includes(key));
+  if (unknownKey !== undefined || state.constructor !== Object) throw new SyntaxError(`unknown key ${unknownKey}`);
+}
 
 /** A link must mean the same number in a browser with another number format. @param {Field} field @param {string} text */
 function toPortableText(field, text) {
@@ -42,7 +48,9 @@ function createOperands(fragment, field, state) {
     input.element.hidden = !needsValue(operator.value);
     input.refreshNote();
   }
-  control.setText(state.text ?? "");
+  const { text = "" } = state;
+  control.setText(text);
+  if (control.getText() !== text && !text.includes(INCOMPLETE_TEXT)) throw new SyntaxError(`invalid value ${text}`);
   operator.oninput = applyOperator;
   applyOperator();
   return { field, operator, control, input };
@@ -50,6 +58,7 @@ function createOperands(fragment, field, state) {
 
 /** A field, an operator and a value. Until a field is chosen, it restricts nothing. @param {Fragment} fragment @param {Field[]} fields @param {ComparisonState} state */
 function createComparison(fragment, fields, state) {
+  checkKeys(state, state.field ? ["field", "operator", "text"] : []);
   const options = [
     ["", fragment.kind === "header" ? "Choose a field" : "any item"],
     ...fields.map(({ name }) => [name, formatName(name)]),
@@ -101,6 +110,7 @@ function createComparison(fragment, fields, state) {
  * @param {Schema} schema @param {ConditionState} state @param {() => void} onRemove
  */
 export function createCondition(schema, state, onRemove) {
+  checkKeys(state, state.collection ? ["collection", "quantifier", "where"] : ["where"]);
   const collection = getCollections(schema).find(({ name }) => name === state.collection);
   if (state.collection && !collection) {
     throw new Error(`"${state.collection}" is not available as collection.`);
@@ -109,18 +119,36 @@ export function createCondition(schema, state, onRemove) {
   const fields = collection?.fields ?? [schema.identity, ...fragment.fields];
   const quantifier = collection && createSelect("Quantifier", QUANTIFIERS, state.quantifier);
   const comparisons = state.where.map((comparison) => createComparison(fragment, fields, comparison));
-  const list = createElement(
-    "div.stack",
-    comparisons.map(({ element }) => element),
-  );
+  const list = createElement("div.stack");
+
+  function showComparisons() {
+    setChildren(
+      list,
+      comparisons.map((comparison) =>
+        createElement("div.comparison", comparison.element, comparisons.length > 1 && createRemoveButton(comparison)),
+      ),
+    );
+  }
+
+  /** @param {ReturnType<typeof createComparison>} comparison */
+  function createRemoveButton(comparison) {
+    const removeComparison = () => {
+      comparisons.splice(comparisons.indexOf(comparison), 1);
+      showComparisons();
+      comparisons[0].focus();
+      list.dispatchEvent(new Event("input", { bubbles: true }));
+    };
+    return Object.assign(createButton("×", removeComparison, ".link"), { ariaLabel: "Remove this comparison" });
+  }
 
   function addComparison() {
     const comparison = createComparison(fragment, fields, {});
     comparisons.push(comparison);
-    list.append(comparison.element);
+    showComparisons();
     comparison.focus();
   }
 
+  showComparisons();
   return {
     element: createElement(
       "div.condition",

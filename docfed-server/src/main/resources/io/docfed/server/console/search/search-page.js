@@ -2,11 +2,12 @@
 import { createBanner, describeError } from "../banners.js";
 import { createButton, createElement, createSelect, setChildren } from "../dom.js";
 import { formatName } from "../format.js";
+import { DAMAGED_LINK_TEXT } from "../links.js";
 import { createQueryState } from "../results/query-state.js";
 import { createResults } from "../results/results.js";
 import { getCollections, getHeader } from "../schema.js";
 import { focusFirstProblem } from "../values/value-input.js";
-import { createCondition } from "./conditions.js";
+import { checkKeys, createCondition } from "./conditions.js";
 import { createSearchQuery, formatEditableSql } from "./search-sql.js";
 
 /** @import { ConditionState } from "./conditions.js" */
@@ -56,6 +57,7 @@ export function createSearchPage(schema, openInEditor) {
     setChildren(failure);
     try {
       const search = text === null ? { conditions: [{ where: [{}] }] } : JSON.parse(text);
+      checkKeys(search, ["conditions", "order", "direction"]);
       search.conditions.forEach(addCondition);
       orderSelects = [
         createSelect("Order by", orderOptions, search.order),
@@ -66,7 +68,7 @@ export function createSearchPage(schema, openInEditor) {
     } catch (error) {
       setText(null);
       const isDamaged = error instanceof SyntaxError || error instanceof TypeError;
-      const cause = isDamaged ? "It is incomplete or damaged." : describeError(error);
+      const cause = isDamaged ? DAMAGED_LINK_TEXT : describeError(error);
       setChildren(failure, createBanner("error", `This link cannot be opened. ${cause}`));
       return false;
     }

@@ -10,7 +10,7 @@ import { createElement, createSelect } from "../dom.js";
  */
 
 /** A date or time input reports a half-typed value as "", which must not pass for a blank one. */
-const INCOMPLETE_TEXT = "?";
+export const INCOMPLETE_TEXT = "?";
 
 /** @param {Control["input"]} input @returns {Control} */
 function wrapInput(input) {

@@ -1,0 +1,5 @@
+/** Query results as XLSX workbooks. */
+@NullMarked
+package io.docfed.server.spreadsheet;
+
+import org.jspecify.annotations.NullMarked;
