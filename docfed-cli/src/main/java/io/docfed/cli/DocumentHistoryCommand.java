@@ -47,7 +47,9 @@ final class DocumentHistoryCommand implements Callable<Integer> {
       String position = "";
       for (long remaining = limit; remaining > 0; remaining -= PAGE_SIZE) {
         JsonNode page =
-            client.get(path + position + "&limit=" + Math.min(remaining, PAGE_SIZE)).getBodyOrThrow();
+            client
+                .get(path + position + "&limit=" + Math.min(remaining, PAGE_SIZE))
+                .getBodyOrThrow();
         page.path("amendments").forEach(output::println);
         if (!page.hasNonNull("next_before")) {
           break;

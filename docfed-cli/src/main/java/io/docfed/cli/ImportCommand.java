@@ -1,6 +1,5 @@
 package io.docfed.cli;
 
-import java.time.ZoneId;
 import io.docfed.cli.cluster.ClusterImport;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
@@ -10,6 +9,7 @@ import io.docfed.mediator.load.CsvDialect;
 import io.docfed.mediator.load.CsvOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -33,7 +33,8 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--date-format",
       paramLabel = "PATTERN",
-      description = "The form of dates in CSV files, such as d/M/yyyy or 'M/d/yyyy h:mm a'. A cell may lack the time.")
+      description =
+          "The form of dates in CSV files, such as d/M/yyyy or 'M/d/yyyy h:mm a'. A cell may lack the time.")
   private @Nullable String datePattern;
 
   @Option(

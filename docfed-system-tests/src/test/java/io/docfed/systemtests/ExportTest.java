@@ -54,7 +54,8 @@ class ExportTest {
   static void startFederation() throws Exception {
     List<ObjectNode> orders = new ArrayList<>();
     for (String code : CODES) {
-      orders.add(Json.createObject().put("id", orders.size() + 1).put("code", code).put("total", 0));
+      orders.add(
+          Json.createObject().put("id", orders.size() + 1).put("code", code).put("total", 0));
     }
     orders.getFirst().putArray("lines").addObject().put("n", 1);
     byte[] incompressible = new byte[50_000];
@@ -62,7 +63,8 @@ class ExportTest {
     String longCode = HexFormat.of().formatHex(incompressible);
     orders.add(Json.createObject().put("id", 100).put("code", longCode).put("total", 0));
     orders.add(Json.createObject().put("id", 101).put("code", "a\u0001_x0041_").put("total", 0));
-    federation = LocalFederation.start(new YAMLMapper().readValue(FEDERATION, ObjectNode.class), orders, 1);
+    federation =
+        LocalFederation.start(new YAMLMapper().readValue(FEDERATION, ObjectNode.class), orders, 1);
     Files.writeString(directory.resolve("token"), federation.getClient(0).token());
   }
 
@@ -90,7 +92,9 @@ class ExportTest {
   void workbookHasTypedCellsAndKeepsTheOtherValuesAsText() throws Exception {
     Path file = exportQuery("typed.xlsx", TYPED_QUERY);
 
-    assertThat(runPython(file, "[repr(cell.value) for cell in openpyxl.load_workbook(path)['Rows'][2]]"))
+    assertThat(
+            runPython(
+                file, "[repr(cell.value) for cell in openpyxl.load_workbook(path)['Rows'][2]]"))
         .map(JsonNode::textValue)
         .containsExactly(
             "12",
@@ -119,14 +123,22 @@ class ExportTest {
         exportQuery("shown-codes.xlsx", CODE_QUERY.replace("id < 100", "id <> 100")).toString(),
         exportQuery("shown-types.xlsx", TYPED_QUERY).toString());
 
-    String reader = "[cell for row in list(csv.reader(open(path, encoding='utf-8', newline='')))[1:] for cell in row]";
+    String reader =
+        "[cell for row in list(csv.reader(open(path, encoding='utf-8', newline='')))[1:] for cell in row]";
     assertThat(runPython(directory.resolve("shown-codes.csv"), reader))
         .map(JsonNode::textValue)
         .startsWith(CODES.toArray(String[]::new))
         .endsWith("a\u0001_x0041_");
     assertThat(runPython(directory.resolve("shown-types.csv"), reader))
         .map(JsonNode::textValue)
-        .startsWith("12", "-0.10", "9007199254740993", "TRUE", "2026-03-01", "1899-12-31", "2026-03-01 08:30:00.250");
+        .startsWith(
+            "12",
+            "-0.10",
+            "9007199254740993",
+            "TRUE",
+            "2026-03-01",
+            "1899-12-31",
+            "2026-03-01 08:30:00.250");
   }
 
   @ParameterizedTest
@@ -140,7 +152,8 @@ class ExportTest {
           """)
   void refusedExportLeavesNoFile(String fileName, String format, String message) throws Exception {
     Path file = directory.resolve(fileName);
-    List<String> arguments = new ArrayList<>(List.of("-o", file.toString(), "SELECT code FROM orders"));
+    List<String> arguments =
+        new ArrayList<>(List.of("-o", file.toString(), "SELECT code FROM orders"));
     if (format != null) {
       arguments.add("--format=" + format);
     }
@@ -162,7 +175,8 @@ class ExportTest {
       client.sendAmendment("orders", 100, changes).requireSuccess();
     }
 
-    JsonNode page = client.sendGet("/v1/documents/orders/100/history?limit=20&max_changes=0").requireSuccess();
+    JsonNode page =
+        client.sendGet("/v1/documents/orders/100/history?limit=20&max_changes=0").requireSuccess();
     assertThat(page.get("amendments")).hasSize(20);
     assertThat(runCommand("history", List.of("100", "--limit", "25")).requireSuccess().lines())
         .map(line -> Json.parseObject(line).at("/changes/0/after/total").asInt())
@@ -180,7 +194,9 @@ class ExportTest {
   }
 
   private static Commands.Result runCommand(String name, List<String> options) throws Exception {
-    return Commands.runCommand(new ProcessBuilder(Commands.createJavaCommand(List.of(), Main.class, listArguments(name, options))));
+    return Commands.runCommand(
+        new ProcessBuilder(
+            Commands.createJavaCommand(List.of(), Main.class, listArguments(name, options))));
   }
 
   private static List<String> listArguments(String name, List<String> options) {
@@ -195,9 +211,11 @@ class ExportTest {
   private static JsonNode runPython(Path file, String expression) throws Exception {
     requireProgram(PYTHON, "-c", "import openpyxl, pandas");
     String script =
-        "import csv, json, openpyxl, pandas, sys; path = sys.argv[1]; print(json.dumps(%s))".formatted(expression);
+        "import csv, json, openpyxl, pandas, sys; path = sys.argv[1]; print(json.dumps(%s))"
+            .formatted(expression);
     return Json.MAPPER.readTree(
-        Commands.runCommand(new ProcessBuilder(PYTHON, "-c", script, file.toString())).requireSuccess());
+        Commands.runCommand(new ProcessBuilder(PYTHON, "-c", script, file.toString()))
+            .requireSuccess());
   }
 
   private static void requireProgram(String... probe) throws IOException, InterruptedException {

@@ -23,9 +23,12 @@ class NodeExitTest {
   @Test
   void startFailsAndStatusNamesTheCauseUntilItIsRemoved() throws Exception {
     try (PostgresServer postgres = PostgresServer.start()) {
-      ObjectNode options = Json.MAPPER.valueToTree(postgres.getServer().getStoreOptions("postgres"));
+      ObjectNode options =
+          Json.MAPPER.valueToTree(postgres.getServer().getStoreOptions("postgres"));
       ObjectNode federation = Json.parseObject(FEDERATION);
-      federation.withObject("/sources/shop/store").set("options", options.put("create_tables", true));
+      federation
+          .withObject("/sources/shop/store")
+          .set("options", options.put("create_tables", true));
       Path passwordFile = postgres.getServer().getPasswordFile();
       try (ProcessCluster cluster = new ProcessCluster(federation)) {
         cluster.runUp("--no-warm-up").requireSuccess();

@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
 public final class ClusterCommand {
   @Command(
       name = "start",
-      description = "Start stopped nodes, and return once their processes run. Fails if one exits at its start.")
+      description =
+          "Start stopped nodes, and return once their processes run. Fails if one exits at its start.")
   void startNodes(
       @Mixin DataDirectoryOption dataDirectory,
       @Parameters(paramLabel = "NODE", description = "Default: every node of this machine.")

@@ -54,7 +54,8 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
           "expected one JSON Lines file, or files that all end in .csv or .tsv, but got " + files);
     } else if (options.timeZone() != null) {
       throw new CommandException(
-          "--time-zone applies only to CSV files; write the offsets in the JSON Lines file " + first);
+          "--time-zone applies only to CSV files; write the offsets in the JSON Lines file "
+              + first);
     } else if (first.toString().equals("-")) {
       action = importer -> importer.importJsonLines("standard input", System.in);
     } else {

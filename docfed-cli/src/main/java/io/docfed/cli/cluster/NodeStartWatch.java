@@ -1,6 +1,5 @@
 package io.docfed.cli.cluster;
 
-import io.docfed.cli.node.ClusterConnection;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.model.Deadline;
 import java.io.IOException;
@@ -37,7 +36,7 @@ final class NodeStartWatch {
           throw cluster.getProcesses().createExitError(node.getName());
         }
         if (status.isReady()
-            || (!String.valueOf(status.detail()).startsWith(ClusterConnection.NO_ANSWER)
+            || (status.code() != null
                 && deadlinesByNode
                     .computeIfAbsent(node, _ -> Deadline.after(TIME_AFTER_FIRST_ANSWER))
                     .isExpired())) {

@@ -23,6 +23,6 @@ public record NodeStatus(
   }
 
   NodeStatus withDetail(String newDetail) {
-    return new NodeStatus(node, pid, state, newDetail);
+    return new NodeStatus(node, pid, state, newDetail, code);
   }
 }

@@ -1,6 +1,5 @@
 package io.docfed.cli.cluster;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.cli.io.MediatorClient;
@@ -14,6 +13,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;

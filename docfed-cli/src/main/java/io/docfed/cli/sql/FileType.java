@@ -28,7 +28,8 @@ record FileType(OutputFormat format, boolean isGzipped) {
   static FileType resolve(Path file, @Nullable OutputFormat requested) {
     String name = Ascii.toLowerCase(String.valueOf(file.getFileName()));
     boolean isGzipped = name.endsWith(".gz");
-    String extension = Files.getFileExtension(isGzipped ? Files.getNameWithoutExtension(name) : name);
+    String extension =
+        Files.getFileExtension(isGzipped ? Files.getNameWithoutExtension(name) : name);
     List<OutputFormat> formats = FORMATS_BY_EXTENSION.get(extension);
     if (formats == null && requested == null && !NEUTRAL_EXTENSIONS.contains(extension)) {
       throw new CommandException(

@@ -1,13 +1,12 @@
 package io.docfed.cli.sql;
 
-import java.util.zip.GZIPOutputStream;
-import java.io.OutputStream;
 import java.io.IOException;
-import java.io.Writer;
+import java.io.OutputStream;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.zip.GZIPOutputStream;
 
 /** The file of an export, which keeps its earlier content until {@link #commit}. */
 final class OutputFile implements AutoCloseable {

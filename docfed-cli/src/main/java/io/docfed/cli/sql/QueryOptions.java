@@ -1,14 +1,13 @@
 package io.docfed.cli.sql;
 
-import io.docfed.cli.io.CommandException;
-import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Ascii;
+import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -29,7 +28,8 @@ final class QueryOptions {
   @Option(
       names = {"-o", "--output"},
       paramLabel = "FILE",
-      description = "Write the rows to FILE, which appears only once it is complete: .xlsx, .csv, .tsv, .json or .jsonl, optionally followed by .gz.")
+      description =
+          "Write the rows to FILE, which appears only once it is complete: .xlsx, .csv, .tsv, .json or .jsonl, optionally followed by .gz.")
   @Nullable Path output;
 
   @Option(

@@ -1,9 +1,5 @@
 package io.docfed.cli.sql;
 
-import java.nio.charset.StandardCharsets;
-import java.io.OutputStreamWriter;
-import java.io.OutputStream;
-import java.io.InputStream;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,9 +9,13 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Matcher;

@@ -142,8 +142,7 @@ class ShellTest {
 
     run(null);
 
-    assertThat(Files.readString(options.output))
-        .isEqualTo("\"lines\"\r\n\"" + items + "\"\r\n");
+    assertThat(Files.readString(options.output)).isEqualTo("\"lines\"\r\n\"" + items + "\"\r\n");
   }
 
   @ParameterizedTest

@@ -1,10 +1,10 @@
 package io.docfed.mediator.load;
 
-import io.docfed.model.value.TimestampText;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.value.TimestampText;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -21,7 +21,6 @@ import java.time.temporal.TemporalQueries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -39,7 +38,9 @@ public final class CsvDates {
   private static final Pattern TWO_DIGIT_YEAR = Pattern.compile("(?<!u)uu(?!u)");
 
   /** The start of a pattern that has the date before the time. */
-  private static final Pattern DATE_PART = Pattern.compile("[^\\p{Alpha}'\\[]*+([dDMLuE]++[^\\p{Alpha}'\\[]*+)*?[dDMLu]++(?=[^dDMLu]*+$)");
+  private static final Pattern DATE_PART =
+      Pattern.compile(
+          "[^\\p{Alpha}'\\[]*+([dDMLuE]++[^\\p{Alpha}'\\[]*+)*?[dDMLu]++(?=[^dDMLu]*+$)");
 
   private static final CharMatcher TIME_LETTERS = CharMatcher.anyOf("aBhKkHmsSAnN");
   private static final ZonedDateTime PROBE =
@@ -69,7 +70,10 @@ public final class CsvDates {
 
   /** {@code fieldOrder} has the letters d, M and u in the order of the user's pattern. */
   private CsvDates(
-      @Nullable DateTimeFormatter userFormat, @Nullable DateTimeFormatter userDateFormat, String fieldOrder, boolean hasTwoDigitYear) {
+      @Nullable DateTimeFormatter userFormat,
+      @Nullable DateTimeFormatter userDateFormat,
+      String fieldOrder,
+      boolean hasTwoDigitYear) {
     this.userDateFormat = userDateFormat;
     this.userFormat = userFormat;
     this.hasTwoDigitYear = hasTwoDigitYear;
@@ -216,15 +220,18 @@ public final class CsvDates {
     }
     if (!Ascii.toUpperCase(cell).contains(Ascii.toUpperCase(zone.getId()))
         || !(zone.getId().contains("/") || zone.getRules().isFixedOffset())) {
-      throw createOffsetError(name, cell, "does not give the offset, because zone names are ambiguous");
+      throw createOffsetError(
+          name, cell, "does not give the offset, because zone names are ambiguous");
     }
     return getValidOffset(name, cell, localTime, zone);
   }
 
-  private static ZoneOffset getValidOffset(String name, String cell, LocalDateTime localTime, ZoneId zone) {
+  private static ZoneOffset getValidOffset(
+      String name, String cell, LocalDateTime localTime, ZoneId zone) {
     List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime);
     if (offsets.size() != 1) {
-      throw createOffsetError(name, cell, (offsets.isEmpty() ? "does not exist in " : "occurs twice in ") + zone);
+      throw createOffsetError(
+          name, cell, (offsets.isEmpty() ? "does not exist in " : "occurs twice in ") + zone);
     }
     return offsets.getFirst();
   }

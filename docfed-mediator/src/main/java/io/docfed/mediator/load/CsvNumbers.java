@@ -77,9 +77,13 @@ final class CsvNumbers {
     }
     if (UNIT_SYMBOL.matcher(text).find()) {
       throw createError(
-          name, cell, "has a currency symbol or a percent sign; format the column as a plain number");
+          name,
+          cell,
+          "has a currency symbol or a percent sign; format the column as a plain number");
     }
-    if (decimalMark == DecimalMark.COMMA && text.contains(".") && NUMBER_CHARACTERS.matchesAllOf(text)) {
+    if (decimalMark == DecimalMark.COMMA
+        && text.contains(".")
+        && NUMBER_CHARACTERS.matchesAllOf(text)) {
       throw createError(name, cell, "has a decimal point, but --decimal-mark is comma");
     }
     return text;

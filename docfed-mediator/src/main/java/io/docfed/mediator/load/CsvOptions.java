@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeZone of the timestamps without an offset, or null for UTC
  */
-public record CsvOptions(CsvDates dates, CsvDialect dialect, DecimalMark decimalMark, @Nullable ZoneId timeZone) {
+public record CsvOptions(
+    CsvDates dates, CsvDialect dialect, DecimalMark decimalMark, @Nullable ZoneId timeZone) {
   public static final CsvOptions DEFAULT =
       new CsvOptions(CsvDates.UNAMBIGUOUS, CsvDialect.AUTO, DecimalMark.AUTO);
 

@@ -1,11 +1,11 @@
 package io.docfed.mediator.load;
 
-import java.time.ZoneId;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.ValueParser;
+import java.time.ZoneId;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param mayBeExport whether the file is quoted like the output of docfed sql or COPY
  */
 record CsvValues(
-    String delimiter, CsvNumbers numbers, CsvDates dates, @Nullable ZoneId timeZone, CsvDialect dialect, boolean mayBeExport) {
+    String delimiter,
+    CsvNumbers numbers,
+    CsvDates dates,
+    @Nullable ZoneId timeZone,
+    CsvDialect dialect,
+    boolean mayBeExport) {
   /** Matches text that has backslashes, all of which are escapes of COPY's text format. */
   private static final Pattern ESCAPED_TEXT =
       Pattern.compile("(?:[^\\\\]*+\\\\[\\\\bfnrtv])++[^\\\\]*+");

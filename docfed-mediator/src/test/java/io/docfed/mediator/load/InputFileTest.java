@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.ZoneId;
 import com.google.common.primitives.Bytes;
 import io.docfed.mediator.load.CsvOptions.DecimalMark;
 import io.docfed.model.Deadline;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -49,7 +49,11 @@ class InputFileTest {
           """);
 
   private static final CsvOptions AMSTERDAM_OPTIONS =
-      new CsvOptions(CsvDates.fromPattern("d-M-yyyy H:mm"), CsvDialect.AUTO, DecimalMark.AUTO, ZoneId.of("Europe/Amsterdam"));
+      new CsvOptions(
+          CsvDates.fromPattern("d-M-yyyy H:mm"),
+          CsvDialect.AUTO,
+          DecimalMark.AUTO,
+          ZoneId.of("Europe/Amsterdam"));
 
   private final StagingShards shards = new StagingShards(FEDERATION);
   @TempDir private Path directory;

@@ -3,9 +3,6 @@ package io.docfed.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.docfed.server.spreadsheet.ResultWorkbook;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -33,7 +30,10 @@ import io.docfed.server.json.Json;
 import io.docfed.server.json.JsonFields;
 import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Operation;
+import io.docfed.server.spreadsheet.ResultWorkbook;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -69,7 +69,14 @@ public final class QueryEndpoints {
               FIRST_PAGE_FIELDS.stream(), Stream.of("cursor", "timeout_ms", "describe_columns"))
           .toList();
   private static final List<String> SPREADSHEET_FIELDS =
-      List.of("sql", "parameters", "allow_partial", "max_collection_size", "use_views", "snapshot", "timeout_ms");
+      List.of(
+          "sql",
+          "parameters",
+          "allow_partial",
+          "max_collection_size",
+          "use_views",
+          "snapshot",
+          "timeout_ms");
   private static final String XLSX_TYPE =
       "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet";
   private static final byte[] ROWS_START = "{\"rows\":[".getBytes(UTF_8);
@@ -86,7 +93,11 @@ public final class QueryEndpoints {
     return List.of(
         Route.of(HttpMethod.POST, "/v1/query", Role.ANALYST, Operation.QUERY, this::runQuery),
         Route.of(
-            HttpMethod.POST, "/v1/spreadsheets", Role.ANALYST, Operation.QUERY, this::exportSpreadsheet),
+            HttpMethod.POST,
+            "/v1/spreadsheets",
+            Role.ANALYST,
+            Operation.QUERY,
+            this::exportSpreadsheet),
         Route.get(
             "/v1/documents/{type}/{id}", Role.ANALYST, Operation.DOCUMENT, this::getDocument));
   }
@@ -239,7 +250,8 @@ public final class QueryEndpoints {
   /** Ends the array of rows, and the body. */
   private static void writeSummary(
       Exchange exchange, QuerySummary summary, @Nullable List<ResultColumn> columns) {
-    ObjectNode trailer = describeOutcome(exchange, summary).put("next_cursor", summary.nextCursor());
+    ObjectNode trailer =
+        describeOutcome(exchange, summary).put("next_cursor", summary.nextCursor());
     if (columns != null) {
       describeColumns(trailer.putArray("columns"), columns);
     }

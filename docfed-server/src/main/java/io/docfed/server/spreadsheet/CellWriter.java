@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.regex.Pattern;
 import org.dhatim.fastexcel.RichText;
 import org.dhatim.fastexcel.Worksheet;
@@ -96,7 +97,10 @@ final class CellWriter {
       return false;
     }
     sheet.value(row, column, time);
-    sheet.style(row, column).format("yyyy-mm-dd hh:mm:ss" + (time.getNano() == 0 ? "" : ".000")).set();
+    sheet
+        .style(row, column)
+        .format("yyyy-mm-dd hh:mm:ss" + (time.get(ChronoField.MILLI_OF_SECOND) == 0 ? "" : ".000"))
+        .set();
     return true;
   }
 

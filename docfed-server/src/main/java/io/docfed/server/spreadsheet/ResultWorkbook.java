@@ -8,12 +8,12 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.json.JsonSink;
 import io.docfed.model.schema.DataType;
 import io.docfed.server.json.Json;
-import io.docfed.model.json.JsonSink;
-import java.math.BigDecimal;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.util.List;
 import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
@@ -112,10 +112,12 @@ public final class ResultWorkbook {
       String key = keys.get(i);
       JsonNode value = row.path(key);
       DataType type = columns.get(i).type();
-      if (row.path("_missing").has(key)) {
-        cells.writeText(rowCount, i, "#N/A");
-      } else if (value.isNull() || value.isMissingNode()) {
+      boolean isUnknown = row.path("_missing").has(key);
+      if (!isUnknown && !row.hasNonNull(key)) {
         continue;
+      }
+      if (isUnknown) {
+        cells.writeText(rowCount, i, "#N/A");
       } else if (type != null) {
         cells.writeValue(rowCount, i, type, value);
       } else if (countsItems) {

@@ -2,9 +2,6 @@ package io.docfed.systemtests.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.sql.SQLException;
-import java.sql.Statement;
-import java.sql.Connection;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
 import com.sun.net.httpserver.HttpExchange;
@@ -19,6 +16,9 @@ import io.docfed.systemtests.fixture.PostgresServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -56,7 +56,8 @@ final class ConsoleFederation implements AutoCloseable {
       outageServer =
           HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
       outageServer.createContext("/", this::handleOutageRequest);
-      outageServer.createContext("/treasury-sql", exchange -> runSql(postgres.getServer(), exchange));
+      outageServer.createContext(
+          "/treasury-sql", exchange -> runSql(postgres.getServer(), exchange));
       outageServer.start();
       resources.register(() -> outageServer.stop(0));
     } catch (Exception | AssertionError e) {
