@@ -3,9 +3,11 @@ package io.docfed.mediator.operator;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import io.docfed.model.DocfedException;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.FailedValue;
+import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.JoinKey;
 import io.docfed.planner.logical.PlanNode;
 import java.util.ArrayDeque;
@@ -22,27 +24,29 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A hash join reads the right input whole, and filters the left one by its keys.
  *   <li>A bind join reads the left input in batches, and filters the right one by each batch's
- *       keys. It becomes a hash join if that proves to cost more.
+ *       keys.
  * </ul>
  *
- * <p>Both give the same rows in the same order, so the choice may depend on statistics.
+ * <p>Estimates choose between them, and may be wrong. So a hash join gives up if the right input is
+ * much larger than expected, and a bind join becomes a hash join once it has cost as much as that
+ * would. All give the same rows in the same order.
  */
 final class MatchFinder {
   private static final int MIN_BATCH_SIZE = 16;
   private static final int MAX_FIRST_BATCH_SIZE = 1024;
   private static final int MAX_BATCH_SIZE = 16_384;
-  private static final int BATCH_GROWTH_FACTOR = 4;
+  private static final int GROWTH_FACTOR = 4;
   private static final int MAX_FILTER_KEY_COUNT = 250_000;
   private static final int MAX_FILTER_BYTES = 24 << 20;
 
   /** Reading this many rows costs about as much as the round trips of one batch. */
   private static final int ROWS_PER_ROUND_TRIP = 1000;
 
+  /** About the time to read a row into the table, and to find it there. */
+  private static final int NANOS_PER_ROW = 10_000;
+
   /** The whole join condition filters one input if the other has at most this many rows. */
   private static final int MAX_SPECIALIZED_ROW_COUNT = 8;
-
-  /** A batch that exchanges more ids for each key and row was not answered from an index. */
-  private static final int MAX_IDS_PER_BOUND_ROW = 32;
 
   private final Operators operators;
   private final OperatorContext context;
@@ -55,9 +59,7 @@ final class MatchFinder {
   private double rightCount;
   private State state = State.UNREAD;
   private long batchNumber;
-  private long boundKeyCount;
-  private long boundRowCount;
-  private int unindexedBatchCount;
+  private long bindingNanos;
 
   /** What the table holds. */
   private enum State {
@@ -97,20 +99,21 @@ final class MatchFinder {
     double rowsPerMatch = dropsUnmatched ? Math.max(1, leftCount / Math.max(1, rightCount)) : 1;
     double neededCount = Math.min(leftCount, rowsPerMatch * (double) demand.expectedCount());
     if (rightCount < (dropsUnmatched ? leftCount : neededCount)) {
-      // An estimate may be wrong, so the attempt must not cost more than a bind join would.
       long maxRowCount =
           right.isFilterable()
-              ? Math.clamp((long) neededCount, ROWS_PER_ROUND_TRIP, MAX_FILTER_KEY_COUNT)
+              ? Math.clamp(
+                  (long) Math.min(neededCount, GROWTH_FACTOR * rightCount),
+                  ROWS_PER_ROUND_TRIP,
+                  MAX_FILTER_KEY_COUNT)
               : Long.MAX_VALUE;
-      List<Expression> filters = tryReadRightFirst(maxRowCount, dropsUnmatched);
+      List<Expression> filters = tryReadAll(maxRowCount, dropsUnmatched);
       if (filters != null) {
         return operators.open(left.getNode(), demand.addFilters(filters));
       }
     }
-    Iterator<@Nullable Object[]> rows = operators.open(left.getNode(), demand);
     return right.isFilterable()
-        ? readInBatches(rows, demand.expectedCount())
-        : filterRightIfFew(rows);
+        ? new BatchIterator(demand, dropsUnmatched)
+        : filterRightIfFew(operators.open(left.getNode(), demand));
   }
 
   /** Fills the table from the caller's own read of the right input, whose rows may be longer. */
@@ -126,8 +129,10 @@ final class MatchFinder {
     if (key == null) {
       return Collections.emptyIterator();
     }
-    if (state == State.UNREAD || state == State.UNREAD_BATCH) {
-      readRight();
+    if (state == State.UNREAD) {
+      var _ = tryReadAll(Long.MAX_VALUE, false);
+    } else if (state == State.UNREAD_BATCH) {
+      readBatchRows();
     }
     return table.find(key);
   }
@@ -160,13 +165,17 @@ final class MatchFinder {
   }
 
   /** Returns the filters of the left input, or null if the right one has too many rows. */
-  private @Nullable List<Expression> tryReadRightFirst(long maxRowCount, boolean filtersLeft) {
+  private @Nullable List<Expression> tryReadAll(long maxRowCount, boolean filtersLeft) {
+    // An earlier attempt may have failed halfway, with an error that is deferred.
+    clear();
     List<@Nullable Object[]> firstRows = new ArrayList<>();
     long rowCount =
         operators.runNested(
             nested -> {
               Iterator<@Nullable Object[]> rows =
-                  nested.open(right.getNode(), new Demand(rightFilters, maxRowCount, false));
+                  nested.open(
+                      right.getNode(),
+                      new Demand(rightFilters, LongMath.saturatedAdd(maxRowCount, 1), false));
               long count = 0;
               while (rows.hasNext() && count++ < maxRowCount) {
                 @Nullable Object[] row = rows.next();
@@ -183,17 +192,17 @@ final class MatchFinder {
             });
     if (rowCount > maxRowCount) {
       clear();
-      rightCount = Math.max(rightCount, 2.0 * maxRowCount);
+      rightCount = Math.max(rightCount, (double) GROWTH_FACTOR * maxRowCount);
       return null;
     }
     state = State.ALL_ROWS;
     List<Expression> filters = new ArrayList<>();
-    if (canFilterByKeys() && filtersLeft) {
+    if (filtersLeft && canFilterByKeys()) {
       filters.addAll(left.createKeyFilters(keys.getKeys()));
     } else {
       keys.clear();
     }
-    if (rowCount <= MAX_SPECIALIZED_ROW_COUNT && filtersLeft) {
+    if (filtersLeft && rowCount <= MAX_SPECIALIZED_ROW_COUNT) {
       filters.addAll(right.deriveFilters(condition, firstRows, left));
     }
     return filters;
@@ -219,101 +228,128 @@ final class MatchFinder {
     return Iterators.concat(firstRows.iterator(), rows);
   }
 
-  private Iterator<@Nullable Object[]> readInBatches(
-      Iterator<@Nullable Object[]> rows, long expectedCount) {
-    state = State.UNREAD_BATCH;
-    return new AbstractIterator<>() {
-      private final Queue<@Nullable Object[]> batch = new ArrayDeque<>();
-      private int batchSize = Math.clamp(expectedCount, MIN_BATCH_SIZE, MAX_FIRST_BATCH_SIZE);
-      private long batchBytes;
-
-      @Override
-      protected @Nullable Object @Nullable [] computeNext() {
-        if (!batch.isEmpty()) {
-          return batch.remove();
-        }
-        context.changeMemory(-batchBytes);
-        batchBytes = 0;
-        if (!rows.hasNext()) {
-          return endOfData();
-        }
-        if (state == State.ALL_ROWS) {
-          return rows.next();
-        }
-        startBatch();
-        while (batch.size() < batchSize
-            && batchBytes <= context.getOperatorMemoryBytes() / 2
-            && rows.hasNext()) {
-          @Nullable Object[] row = rows.next();
-          long rowBytes = context.countTuple(row);
-          batchBytes += rowBytes;
-          context.changeMemory(rowBytes);
-          batch.add(row);
-          addBatchKey(row);
-        }
-        batchSize = Math.min(MAX_BATCH_SIZE, BATCH_GROWTH_FACTOR * batchSize);
-        return batch.remove();
-      }
-    };
-  }
-
-  private void startBatch() {
-    clear();
-    batchNumber++;
-    state = State.UNREAD_BATCH;
-  }
-
-  private void addBatchKey(@Nullable Object[] row) {
-    try {
-      @Nullable Object[] key = left.readKey(row);
-      if (key != null) {
-        keys.add(key);
-      }
-    } catch (DocfedException e) {
-      // The row's own look-up raises the error again.
-      FailedValue _ = FailedValue.capture(e);
-    }
-  }
-
   private List<Expression> listBatchFilters() {
     return Demand.forAll(rightFilters).addFilters(right.createKeyFilters(keys.getKeys())).filters();
   }
 
-  /** Binding stops once batches have scanned the right input, or have read its rows repeatedly. */
-  private void readRight() {
-    boolean isBound =
-        state == State.UNREAD_BATCH
-            && unindexedBatchCount < 2
-            && boundRowCount <= 2 * rightCount + boundKeyCount + ROWS_PER_ROUND_TRIP;
-    // An earlier attempt may have failed halfway, with an error that is deferred.
+  private void readBatchRows() {
+    long startNanos = System.nanoTime();
     table.clear();
-    long firstIdCount = context.getProcessedIdCount();
-    long rowCount =
-        operators.runNested(
-            nested -> {
-              Iterator<@Nullable Object[]> rows =
-                  nested.open(
-                      right.getNode(), Demand.forAll(isBound ? listBatchFilters() : rightFilters));
-              long count = 0;
-              for (; rows.hasNext(); count++) {
-                @Nullable Object[] row = rows.next();
-                @Nullable Object[] key = right.readKey(row);
-                addRightRow(row, isBound && key != null && !keys.contains(key) ? null : key);
-              }
-              return count;
-            });
-    state = isBound ? State.BATCH_ROWS : State.ALL_ROWS;
-    boundKeyCount += keys.size();
-    boundRowCount += rowCount;
-    boolean wasUnindexed =
-        context.getProcessedIdCount() - firstIdCount
-            > MAX_IDS_PER_BOUND_ROW * (keys.size() + rowCount + ROWS_PER_ROUND_TRIP);
-    unindexedBatchCount = wasUnindexed ? unindexedBatchCount + 1 : 0;
+    operators.consume(
+        right.getNode(),
+        Demand.forAll(listBatchFilters()),
+        row -> {
+          @Nullable Object[] key = right.readKey(row);
+          addRightRow(row, key != null && keys.contains(key) ? key : null);
+        });
+    state = State.BATCH_ROWS;
+    bindingNanos += System.nanoTime() - startNanos;
   }
 
   private void addRightRow(@Nullable Object[] row, @Nullable Object @Nullable [] key) {
     if (key != null) {
       table.add(key, row);
+    }
+  }
+
+  /** The left rows of a bind join. */
+  private final class BatchIterator extends AbstractIterator<@Nullable Object[]> {
+    private final Demand demand;
+    private final Queue<@Nullable Object[]> batch = new ArrayDeque<>();
+    private final List<@Nullable Object[]> batchKeys = new ArrayList<>();
+    private Iterator<@Nullable Object[]> rows;
+    private int batchSize;
+    private long batchBytes;
+    private long readCount;
+
+    /** Whether the left input can be opened again with a filter, and resumed after matchedCount. */
+    private boolean canRestart;
+
+    /** How many rows of the earlier batches have a right row with their key. */
+    private long matchedCount;
+
+    BatchIterator(Demand demand, boolean dropsUnmatched) {
+      this.demand = demand;
+      rows = operators.open(left.getNode(), demand);
+      batchSize = Math.clamp(demand.expectedCount(), MIN_BATCH_SIZE, MAX_FIRST_BATCH_SIZE);
+      canRestart = dropsUnmatched && left.isFilterable();
+    }
+
+    @Override
+    protected @Nullable Object @Nullable [] computeNext() {
+      if (batch.isEmpty() && state != State.ALL_ROWS) {
+        finishBatch();
+        if (rows.hasNext() && !trySwitchToHashJoin()) {
+          readBatch();
+        }
+      }
+      return !batch.isEmpty() ? batch.remove() : rows.hasNext() ? rows.next() : endOfData();
+    }
+
+    private void readBatch() {
+      clear();
+      batchNumber++;
+      state = State.UNREAD_BATCH;
+      while (batch.size() < batchSize
+          && batchBytes <= context.getOperatorMemoryBytes() / 2
+          && rows.hasNext()) {
+        @Nullable Object[] row = rows.next();
+        long rowBytes = context.countTuple(row);
+        batchBytes += rowBytes;
+        context.changeMemory(rowBytes);
+        batch.add(row);
+        addKey(row);
+      }
+      readCount += batch.size();
+      batchSize = Math.min(MAX_BATCH_SIZE, GROWTH_FACTOR * batchSize);
+    }
+
+    private void addKey(@Nullable Object[] row) {
+      try {
+        @Nullable Object[] key = left.readKey(row);
+        if (key != null) {
+          keys.add(key);
+          batchKeys.add(key);
+        }
+      } catch (DocfedException e) {
+        // The row's own look-up raises the error again.
+        FailedValue _ = FailedValue.capture(e);
+      }
+    }
+
+    private void finishBatch() {
+      canRestart &= batchKeys.isEmpty() || state == State.BATCH_ROWS;
+      if (canRestart) {
+        matchedCount += batchKeys.stream().filter(key -> table.find(key).hasNext()).count();
+      }
+      batchKeys.clear();
+      context.changeMemory(-batchBytes);
+      batchBytes = 0;
+    }
+
+    private boolean trySwitchToHashJoin() {
+      canRestart &= context.areReadsRepeatable();
+      boolean filtersLeft = canRestart && rightCount <= MAX_FILTER_KEY_COUNT;
+      long spentRowCount = Math.max(bindingNanos / NANOS_PER_ROW, filtersLeft ? readCount : 0);
+      List<Expression> filters =
+          spentRowCount <= Math.max(rightCount, ROWS_PER_ROUND_TRIP)
+              ? null
+              : tryReadAll(2 * spentRowCount, filtersLeft);
+      if (filters != null && filters.contains(Expressions.FALSE)) {
+        rows = Collections.emptyIterator();
+      } else if (filters != null
+          && filtersLeft
+          && keys.size() > 0
+          && context.areReadsRepeatable()) {
+        // Only the filters of the keys keep every row that has been counted.
+        rows =
+            operators.open(
+                left.getNode(), demand.addFilters(left.createKeyFilters(keys.getKeys())));
+        for (long count = 0; count < matchedCount; ) {
+          count += findMatches(rows.next()).hasNext() ? 1 : 0;
+        }
+      }
+      return filters != null;
     }
   }
 }

@@ -71,9 +71,9 @@ public final class OperatorContext implements AutoCloseable {
     closeListeners.add(listener);
   }
 
-  /** Returns how many ids the query has exchanged with sources and views. */
-  long getProcessedIdCount() {
-    return query.getProcessedIdCount();
+  /** Returns whether whatever the query has read would be the same if it were read again. */
+  boolean areReadsRepeatable() {
+    return !allowPartial && query.getUnversionedSources().isEmpty();
   }
 
   public WorkMeter getMeter() {

@@ -3,7 +3,6 @@ package io.docfed.mediator.query;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.PartialInput;
-import io.docfed.planner.logical.PlanNode;
 import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.sql.AnalyzedStatement;
 import io.docfed.planner.sql.DocumentAccess;
@@ -40,19 +39,12 @@ record CompiledStatement(
                         slot.origin() == AnalyzedStatement.Origin.PARAMETER
                             && slot.type().kind() == DataType.Kind.ARRAY),
         !PartialInput.isSafe(analysis.plan()),
-        !analysis.plan().listOperators().stream().allMatch(CompiledStatement::passesRowsThrough),
+        analysis.plan().getOperatorDepth() > 0,
         Stream.concat(
                 Stream.of(analysis.plan()),
                 analysis.subqueries().stream().map(UncorrelatedSubquery::plan))
             .mapToLong(CompiledStatement::estimateBytes)
             .sum());
-  }
-
-  private static boolean passesRowsThrough(PlanNode<SelectPlan> node) {
-    return node instanceof PlanNode.Query
-        || node instanceof PlanNode.Values
-        || node instanceof PlanNode.Append
-        || node instanceof PlanNode.Filter;
   }
 
   private static long estimateBytes(SelectPlan plan) {

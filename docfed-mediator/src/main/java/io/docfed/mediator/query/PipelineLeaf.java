@@ -19,10 +19,12 @@ import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.FilterPushdown;
 import io.docfed.planner.logical.PlanNode;
+import io.docfed.planner.logical.PlanOptimizer;
 import io.docfed.planner.logical.SelectPlan;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,7 @@ record PipelineLeaf(
   private static final double ITEMS_PER_DOCUMENT = 4;
 
   /** The estimates of {@link #guessDocumentCount}. */
-  private static final double UNFILTERED_COUNT = 1e9;
+  private static final double UNFILTERED_COUNT = 1e6;
 
   private static final double DOCUMENTS_PER_VALUE = 100;
 
@@ -96,11 +98,36 @@ record PipelineLeaf(
 
   /** Returns the operators below a query, with leaves like this one. */
   PlanNode<LeafQuery> createInput(PreparedQuery parent) {
-    return parent
-        .getInput()
-        .transform(
-            leaf -> new PipelineLeaf(leaf, request, enclosing, retainedDocuments),
-            UnaryOperator.identity());
+    Expression documentId = parent.plan().documentId();
+    return createLeaves(
+        parent.getInput(),
+        documentId == null
+            ? null
+            : PlanOptimizer.resolveSlot(documentId, parent.plan().groupings()),
+        retainedDocuments);
+  }
+
+  /** Of the inputs of a join, only the one with the shown identity, if that is known, retains. */
+  private PlanNode<LeafQuery> createLeaves(
+      PlanNode<PreparedQuery> node,
+      @Nullable Expression shownId,
+      @Nullable RetainedDocuments retained) {
+    Function<PlanNode<PreparedQuery>, PlanNode<LeafQuery>> inputs =
+        input -> {
+          if (retained == null || shownId == null || FilterPushdown.isPositional(node)) {
+            return createLeaves(input, null, retained);
+          }
+          if (node instanceof PlanNode.Apply<PreparedQuery> apply && !input.equals(apply.input())) {
+            return createLeaves(
+                input, null, apply.subplan().slots().contains(shownId) ? retained : null);
+          }
+          return createLeaves(input, shownId, input.slots().contains(shownId) ? retained : null);
+        };
+    return node.map(
+        new PlanNode.Mapper<>(
+            inputs,
+            leaf -> new PipelineLeaf(leaf, request, enclosing, retained),
+            UnaryOperator.identity()));
   }
 
   private PreparedQuery restrict(List<Parameter> columnSlots, List<Expression> filters) {

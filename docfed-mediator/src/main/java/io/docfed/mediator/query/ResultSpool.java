@@ -2,8 +2,10 @@ package io.docfed.mediator.query;
 
 import com.google.common.collect.AbstractIterator;
 import io.docfed.mediator.operator.SpillFile;
+import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.expression.SqlValues;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -32,6 +34,7 @@ final class ResultSpool {
   private long endRowNumber;
   private boolean isComplete;
   private List<String> unversionedSources = List.of();
+  private Map<String, Instant> timesByLiveSource = Map.of();
   private int holderCount = 1;
 
   /** The caller is the first holder. */
@@ -52,19 +55,22 @@ final class ResultSpool {
     }
   }
 
-  /** With hasLastRow, no row of the result follows. */
-  synchronized void finish(boolean hasLastRow, List<String> readOnlySources) {
+  /** With hasLastRow, no row of the result follows. The context is that of the writer. */
+  synchronized void finish(boolean hasLastRow, QueryContext context) {
     writeBlock();
     isComplete = hasLastRow;
-    unversionedSources = readOnlySources;
+    unversionedSources = context.getUnversionedSources();
+    timesByLiveSource = context.getFreshness().getTimesBySource();
   }
 
   synchronized long getByteCount() {
     return file.getByteCount();
   }
 
-  synchronized List<String> getUnversionedSources() {
-    return unversionedSources;
+  /** Makes a later page say of its sources what the page that read them did. */
+  synchronized void recordSources(QueryContext context) {
+    context.recordUnversioned(unversionedSources);
+    timesByLiveSource.forEach(context.getFreshness()::recordSource);
   }
 
   /** Returns whether it holds the page after a position, and knows whether another follows. */

@@ -136,7 +136,7 @@ final class SpooledPages implements PageSource {
       spools.remove(key);
       return null;
     }
-    context.recordUnversioned(spool.getUnversionedSources());
+    spool.recordSources(context);
     rowCount = start.rowCount();
     rowsHash = start.rowsHash();
     return spool.read(rowCount);
@@ -229,7 +229,7 @@ final class SpooledPages implements PageSource {
         }
       }
       // The pipeline yields one row more than maxRowCount if the result has more.
-      spool.finish(!isInterrupted && count <= maxRowCount, context.getUnversionedSources());
+      spool.finish(!isInterrupted && count <= maxRowCount, context);
       spools.put(key, spool);
     } catch (DocfedException _) {
       // The page that needs the failed row reports the failure, if it recurs.

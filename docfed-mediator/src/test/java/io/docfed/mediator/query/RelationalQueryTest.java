@@ -16,8 +16,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -101,6 +106,19 @@ class RelationalQueryTest {
                 .withPageSize(5));
     assertThat(page.rows()).hasSize(5).first().asString().startsWith("{'id':1499,");
     assertThat(orders.readers.scannedDocumentCount).isLessThan(50);
+  }
+
+  @Test
+  void aBindJoinThatFindsFewMatchesRestartsWithAFilterAndRepeatsNoRow() {
+    String sql =
+        "SELECT a.id FROM orders a JOIN orders b USING (code) WHERE b.id % 20 = 1 AND a.id % 1000 + b.id % 1000 = 2";
+    OrdersFixture orders = new OrdersFixture(30_000, directory);
+    orders.readers.estimates = LongUnaryOperator.identity();
+    assertThat(orders.query(sql + " LIMIT 30"))
+        .isEqualTo(
+            LongStream.range(0, 30).mapToObj(i -> "{'id':" + (29_001 - 1000 * i) + "}").toList());
+    assertThat(orders.readers.requests.getLast()).contains("code IN", "1480 more");
+    assertThat(orders.readers.scannedDocumentCount).isLessThan(15_000);
   }
 
   @Test
@@ -219,6 +237,39 @@ class RelationalQueryTest {
     OrdersFixture orders = createFixture();
     orders.timeout = Duration.ofMillis(100);
     assertThat(orders.getError(sql)).startsWith("TIMEOUT");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aConditionDoesNotGrowExponentiallyInNestedJoins() {
+    String sql = "SELECT id AS n, code FROM orders WHERE id = 1";
+    for (int depth = 0; depth < 30; depth++) {
+      sql = "SELECT n + n AS n, code FROM (" + sql + ") t JOIN orders USING (code)";
+    }
+    assertThat(new OrdersFixture(3, directory).query("SELECT n FROM (" + sql + ") t WHERE n > 0"))
+        .containsExactly("{'n':" + (1 << 30) + "}");
+  }
+
+  @Test
+  void operatorsThatWouldOverflowTheStackAreRefused() {
+    IntFunction<String> rank =
+        count ->
+            IntStream.range(0, count)
+                .mapToObj(i -> "rank() OVER (ORDER BY id + " + i + ")")
+                .collect(Collectors.joining(", ", "SELECT ", " FROM orders"));
+    OrdersFixture orders = new OrdersFixture(3, directory);
+    assertThat(orders.query(rank.apply(100))).hasSize(3);
+    assertThat(orders.getError(rank.apply(101))).startsWith("LIMIT_EXCEEDED").contains("100 deep");
+  }
+
+  @Test
+  void theLimitOnOuterJoinsAppliesOnlyWithinADocument() {
+    String joins =
+        IntStream.range(1, 12)
+            .mapToObj(i -> " LEFT JOIN orders t%d ON t%<d.id = t%d.id + 1".formatted(i, i - 1))
+            .collect(Collectors.joining());
+    assertThat(createFixture().query("SELECT t11.id FROM orders t0" + joins + " WHERE t0.id = 1"))
+        .containsExactly("{'id':12}");
   }
 
   @Test

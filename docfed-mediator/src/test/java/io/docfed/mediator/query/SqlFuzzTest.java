@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +30,13 @@ class SqlFuzzTest {
           "WITH t ( a , b ) AS ( SELECT region , count ( * ) FROM orders GROUP BY 1 ) SELECT * FROM t WHERE b > ( SELECT min ( b ) FROM t ) UNION ALL VALUES ( 'x' , 1 ) ORDER BY 1",
           "SELECT * FROM ( SELECT * FROM orders ORDER BY amount LIMIT 5 ) o WHERE ( region , id ) IN ( SELECT region , id FROM orders ) UNION SELECT * FROM orders WHERE id = ANY ( '{1,2}' :: int [ ] )",
           "SELECT w . n , t . s , ( SELECT body FROM o . notes ORDER BY author LIMIT 1 ) FROM orders o JOIN ( VALUES ( 'r1' , 1 ) , ( 'r2' , 2.5 ) ) w ( region , n ) USING ( region ) LEFT JOIN ( SELECT id , sum ( price ) AS s FROM lines GROUP BY id ) t ON t . id = o . id",
-          "SELECT to_char ( placed_on AT TIME ZONE 'CET' + id * INTERVAL '1 hour' , 'YYYY' ) , sqrt ( amount :: float8 ) ^ 2 , string_agg ( left ( code , 2 ) , ',' ORDER BY id ) , stddev ( id :: real ) FROM orders WHERE code ~ ANY ( ARRAY [ '^c' ] ) AND placed_on < current_date GROUP BY 1 , 2");
+          "SELECT to_char ( placed_on AT TIME ZONE 'CET' + id * INTERVAL '1 hour' , 'YYYY' ) , sqrt ( amount :: float8 ) ^ 2 , string_agg ( left ( code , 2 ) , ',' ORDER BY id ) , stddev ( id :: real ) FROM orders WHERE code ~ ANY ( ARRAY [ '^c' ] ) AND placed_on < current_date GROUP BY 1 , 2",
+          "SELECT DISTINCT b . * FROM orders a JOIN lines l ON l . number = a . id RIGHT JOIN orders b ON b . amount = a . amount WHERE NOT EXISTS ( SELECT 1 FROM b . notes ) AND b . id IN ( SELECT number FROM lines WHERE price > b . amount )",
+          "SELECT region , t . n , ( SELECT max ( price ) FROM lines WHERE number = t . n ) FROM orders o FULL JOIN orders p USING ( region ) LEFT JOIN LATERAL ( SELECT id AS n FROM notes WHERE id = o . id + 1 ORDER BY body LIMIT 1 ) t ON p . id > n , generate_series ( 1 , 2 ) g",
+          "EXPLAIN SELECT DISTINCT ON ( region ) id , lag ( code , 1 ) OVER w , sum ( amount ) OVER ( w RANGE BETWEEN 1 PRECEDING AND CURRENT ROW ) , ntile ( 2 ) OVER ( ) FROM orders WINDOW w AS ( PARTITION BY region ORDER BY amount ) ORDER BY region , rank ( ) OVER w",
+          "SELECT region , grouping ( region , code ) , array_agg ( id ORDER BY id ) [ 1 ] , percentile_disc ( ARRAY [ 0.5 ] ) WITHIN GROUP ( ORDER BY amount ) , corr ( id , amount ) FROM orders GROUP BY ROLLUP ( region ) , GROUPING SETS ( code , ( ) ) HAVING count ( * ) > ( SELECT count ( * ) FROM notes WHERE author = region )",
+          "WITH RECURSIVE r ( n , path ) AS ( SELECT 1 :: bigint , ARRAY [ 1 :: bigint ] UNION SELECT id , path || id FROM r JOIN orders ON id = n + 1 WHERE id <> ALL ( path ) ) SELECT unnest ( path ) FROM r EXCEPT ALL SELECT id FROM lines INTERSECT SELECT id FROM notes",
+          "SELECT regexp_replace ( code , '(o)' , '\\1' , 'g' ) , lpad ( region , 3 , code ) , width_bucket ( ln ( id ) , 0 , 2 , 3 ) , age ( make_date ( 2020 , 1 , 2 ) , placed_on ) , levenshtein ( code , region ) FROM orders WHERE to_tsvector ( 'simple' , code ) @@ plainto_tsquery ( 'simple' , 'code' ) OR code % region");
   private static final List<String> EXTRA_TOKENS =
       List.of(
           "$1",
@@ -60,6 +68,8 @@ class SqlFuzzTest {
   @Test
   void mutatedStatementsFailOnlyWithClientErrors(@TempDir Path directory) {
     OrdersFixture orders = new OrdersFixture(8, directory);
+    // A mutation can make a series or a recursion endless.
+    orders.timeout = Duration.ofSeconds(1);
     List<List<String>> corpus =
         new ArrayList<>(STATEMENTS.stream().map(Splitter.on(' ')::splitToList).toList());
     List<String> vocabulary =
@@ -84,7 +94,12 @@ class SqlFuzzTest {
         // Statements that run are mutated further, which reaches deeper than the parser.
         corpus.add(tokens);
       } catch (DocfedException e) {
-        assertThat(e.getCode().getHttpStatus()).as("%s: %s", sql, e).isIn(400, 413);
+        boolean isEndless =
+            e.getCode() == ErrorCode.TIMEOUT
+                && (sql.contains("RECURSIVE") || sql.contains("generate_series"));
+        if (!isEndless) {
+          assertThat(e.getCode().getHttpStatus()).as("%s: %s", sql, e).isIn(400, 413);
+        }
       } catch (RuntimeException e) {
         throw new AssertionError(sql, e);
       }

@@ -76,6 +76,8 @@ class StatementErrorsTest {
         "SELECT count(DISTINCT id) OVER () FROM orders | DISTINCT or ORDER BY in the arguments of a window function",
         "SELECT percentile_disc(amount) WITHIN GROUP (ORDER BY id) FROM orders GROUP BY amount | fraction is not a constant",
         "WITH RECURSIVE a (n) AS (SELECT 1 UNION SELECT n FROM a LIMIT 1) SELECT n FROM a | LIMIT or OFFSET of a recursive query",
+        "SELECT to_tsvector('simple', code) FROM orders | text search other than",
+        "SELECT to_tsvector('english', 'a') @@ plainto_tsquery('english', 'a') | text search other than",
         "SELECT ARRAY[ARRAY[1]] | arrays of arrays",
         "SELECT (ARRAY[1])[1:2] | array slices",
         "SELECT ARRAY[1] = $1 | an array parameter outside ANY",

@@ -101,5 +101,11 @@ public enum ScalarFunction {
   /** Arguments are an array, a separator, and optionally the text of NULL. */
   ARRAY_TO_STRING,
   /** Arguments are an array, the symbol of a comparison, and its left operand. */
-  ANY_ELEMENT
+  ANY_ELEMENT,
+  /**
+   * The operator {@code @@}. Arguments are text, a query, and the function that parses the query.
+   */
+  MATCH_WORDS,
+  SIMILARITY,
+  LEVENSHTEIN
 }

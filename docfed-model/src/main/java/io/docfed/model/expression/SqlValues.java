@@ -86,7 +86,11 @@ public final class SqlValues {
    */
   public static Object cast(Object value, DataType type) {
     if (type.isText()) {
-      return format(value);
+      String formatted = format(value);
+      if (value instanceof List) {
+        TextFunctions.checkLength(formatted.length());
+      }
+      return formatted;
     }
     if (value instanceof String text) {
       Object parsed = parse(text.strip(), type);

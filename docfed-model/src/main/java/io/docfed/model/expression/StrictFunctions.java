@@ -31,6 +31,17 @@ final class StrictFunctions {
       case CEIL -> MathFunctions.round(first, 0, RoundingMode.CEILING);
       case SQRT -> MathFunctions.computeSquareRoot(first);
       case POWER -> MathFunctions.computePower(first, last, context.getMeter());
+      case MATCH_WORDS ->
+          context
+              .compile(
+                  call,
+                  (String) values[1],
+                  query -> new WordQuery((String) last, query, context.getMeter()))
+              .matches((String) first);
+      case SIMILARITY ->
+          TextSimilarity.computeSimilarity((String) first, (String) last, context.getMeter());
+      case LEVENSHTEIN ->
+          TextSimilarity.computeEditDistance((String) first, (String) last, context.getMeter());
       case LN -> MathFunctions.computeLogarithm(first, context.getMeter());
       case SIGN ->
           SqlValues.cast(

@@ -229,7 +229,8 @@ public final class Expressions {
                     case CAST, CAST_IN_ZONE ->
                         call.children().getFirst().type().isText()
                             && !(call.children().getFirst() instanceof Literal);
-                    case SQRT, POWER, LN, WIDTH_BUCKET, TO_TIMESTAMP, MAKE_DATE -> true;
+                    case SQRT, POWER, LN, WIDTH_BUCKET, TO_TIMESTAMP, MAKE_DATE, LEVENSHTEIN ->
+                        true;
                     default -> false;
                   };
               case ItemAggregate aggregate -> aggregate.function() == AggregateFunction.ONLY_VALUE;

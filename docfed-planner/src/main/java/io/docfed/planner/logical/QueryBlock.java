@@ -23,6 +23,9 @@ public record QueryBlock(
   /** A larger expression is not copied to move a condition. */
   private static final int MAX_SUBSTITUTED_NODE_COUNT = 20;
 
+  /** Without this bound, a condition could double at each nested table that it moves into. */
+  private static final int MAX_ADDED_NODE_COUNT = 200;
+
   /**
    * The rows before any grouping that satisfy condition.
    *
@@ -182,7 +185,12 @@ public record QueryBlock(
                     node instanceof Parameter
                         && !replacements.containsKey(node)
                         && slots.contains(node));
-    return isMovable ? Expressions.replace(conjunct, replacements) : null;
+    Expression moved = isMovable ? Expressions.replace(conjunct, replacements) : null;
+    return moved != null
+            && Expressions.countNodes(moved)
+                <= Expressions.countNodes(conjunct) + MAX_ADDED_NODE_COUNT
+        ? moved
+        : null;
   }
 
   private @Nullable Expression moveBeforeGroupings(Expression conjunct) {

@@ -57,6 +57,24 @@ public record SelectPlan(
         offset);
   }
 
+  /** Returns the most operators on one path to a leaf, without those that pass rows through. */
+  public int getOperatorDepth() {
+    return input == null ? 0 : getDepth(input.root());
+  }
+
+  private static int getDepth(PlanNode<SelectPlan> node) {
+    return node instanceof PlanNode.Query<SelectPlan> leaf
+        ? leaf.query().getOperatorDepth()
+        : node.listInputs().stream().mapToInt(SelectPlan::getDepth).max().orElse(0)
+            + (passesRowsThrough(node) ? 0 : 1);
+  }
+
+  private static boolean passesRowsThrough(PlanNode<SelectPlan> node) {
+    return node instanceof PlanNode.Values
+        || node instanceof PlanNode.Append
+        || node instanceof PlanNode.Filter;
+  }
+
   /** Returns the operators below the plan, including those of the plans at their leaves. */
   public List<PlanNode<SelectPlan>> listOperators() {
     List<PlanNode<SelectPlan>> nodes = new ArrayList<>();

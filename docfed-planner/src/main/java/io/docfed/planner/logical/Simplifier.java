@@ -34,7 +34,8 @@ public final class Simplifier {
           ScalarFunction.MATCH_REGEX,
           ScalarFunction.REGEXP_REPLACE,
           ScalarFunction.LPAD,
-          ScalarFunction.RPAD);
+          ScalarFunction.RPAD,
+          ScalarFunction.LEVENSHTEIN);
 
   private Simplifier() {}
 

@@ -1,6 +1,7 @@
 package io.docfed.planner.sql;
 
 import com.google.common.primitives.Ints;
+import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
@@ -48,6 +49,9 @@ final class AnalysisContext {
 
   /** Bounds the recursion over expressions that derived tables substitute into each other. */
   private static final int MAX_COLUMN_DEPTH = 400;
+
+  /** Each operator opens its input within its own call. */
+  private static final int MAX_OPERATOR_DEPTH = 100;
 
   private final DocumentAccess access;
   private final @Nullable OperatorRequirements requirements;
@@ -236,6 +240,13 @@ final class AnalysisContext {
     SelectPlan plan =
         new PlanOptimizer(getSchema(), access::restrictFilter).optimize(block, wholeDocuments);
     operatorCalls.checkAllPlaced(plan);
+    if (plan.getOperatorDepth() > MAX_OPERATOR_DEPTH) {
+      throw new DocfedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the statement's joins, subqueries and windows nest more than "
+              + MAX_OPERATOR_DEPTH
+              + " deep");
+    }
     return plan;
   }
 

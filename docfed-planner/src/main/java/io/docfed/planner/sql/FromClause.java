@@ -196,6 +196,9 @@ final class FromClause {
       // The table's own filter guards the columns that the join's condition reads.
       joinConditions.addFirst(block.source().condition());
     }
+    if (isOuter && linked.isEmpty() && table.kind() == FromTable.Kind.PER_DOCUMENT) {
+      throw context.requireJoinOperators(table.node());
+    }
     if (isOuter) {
       addOuterJoin(table, tableJoins, Expressions.and(joinConditions));
     } else {

@@ -58,6 +58,8 @@ final class FunctionAnalyzer {
           .put(
               "translate", declare(ScalarFunction.TRANSLATE, VARCHAR, 3, VARCHAR, VARCHAR, VARCHAR))
           .put("md5", declare(ScalarFunction.MD5, VARCHAR, 1, VARCHAR))
+          .put("similarity", declare(ScalarFunction.SIMILARITY, DataType.REAL, 2, VARCHAR, VARCHAR))
+          .put("levenshtein", declare(ScalarFunction.LEVENSHTEIN, INTEGER, 2, VARCHAR, VARCHAR))
           .put("starts_with", FunctionAnalyzer::analyzePrefixTest)
           .put(
               "make_date",
@@ -102,6 +104,9 @@ final class FunctionAnalyzer {
     String name = arguments.getName();
     Syntax.checkCatalogSchema(call.qualifier());
     Function<CallArguments, Expression> function = FUNCTIONS.get(name);
+    if (TextSearchAnalyzer.FUNCTION_NAMES.contains(name)) {
+      throw TextSearchAnalyzer.createFormError(call);
+    }
     boolean isWindowFunction = WindowAnalyzer.FUNCTIONS.containsKey(name);
     if (function == null && !isWindowFunction && !AggregateAnalyzer.FUNCTIONS.containsKey(name)) {
       throw SqlException.createUnsupported(

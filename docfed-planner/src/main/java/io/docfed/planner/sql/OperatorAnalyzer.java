@@ -46,10 +46,17 @@ final class OperatorAnalyzer {
 
   Expression analyzeBinary(BinaryContext node) {
     String operator = node.operator.getText();
+    if (operator.equals("@@")) {
+      return TextSearchAnalyzer.analyzeMatch(analyzer, node);
+    }
     Expression left = analyzer.analyze(node.value(0));
     Expression right = analyzer.analyze(node.value(1));
     if (operator.contains("~")) {
       return new PredicateAnalyzer(analyzer).compare(operator, left, right, node);
+    }
+    if (operator.equals("%")
+        && (left.type().equals(DataType.VARCHAR) || right.type().equals(DataType.VARCHAR))) {
+      return TextSearchAnalyzer.analyzeSimilarityTest(types, left, right, node);
     }
     if (operator.equals("^")) {
       return createInexactCall(ScalarFunction.POWER, List.of(left, right), node);

@@ -50,6 +50,10 @@ final class ComparedSystems implements AutoCloseable {
 
   ComparedSystems(long seed, int mediatorCount) throws Exception {
     try {
+      try (Statement statement = postgres.createStatement()) {
+        statement.execute(
+            "CREATE EXTENSION pg_trgm SCHEMA pg_catalog; CREATE EXTENSION fuzzystrmatch SCHEMA pg_catalog");
+      }
       List<ObjectNode> documents = generateDocuments(seed);
       loadSchema("public", documents);
       loadSchema(

@@ -3,10 +3,12 @@ package io.docfed.systemtests.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
+import com.google.common.collect.Sets;
 import io.docfed.systemtests.conformance.ComparedSystems.Session;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
@@ -192,6 +194,23 @@ class PostgresConformanceTest {
             .as(sql)
             .isEqualTo(systems.queryPostgres(sql, session));
       }
+    }
+    assertions.assertAll();
+  }
+
+  @Test
+  void textSearchGivesTheSameMatchesAndSimilarities() throws SQLException {
+    SoftAssertions assertions = new SoftAssertions();
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + STATEMENT_COUNT / 100; seed++) {
+      String sql = new TextSearchGenerator(seed).generate();
+      Set<List<String>> actual =
+          Set.copyOf(systems.queryDocfed(GeneratedStatement.of(sql), 10_000, EDGE_CASE_SESSION));
+      Set<List<String>> expected = Set.copyOf(systems.queryPostgres(sql, EDGE_CASE_SESSION));
+      assertions
+          .assertThat(Sets.symmetricDifference(actual, expected))
+          .as("seed %d", seed)
+          .isEmpty();
+      assertions.assertThat(expected.stream().map(row -> row.get(2))).contains("true", "false");
     }
     assertions.assertAll();
   }

@@ -26,6 +26,7 @@ final class DifferentialRun implements AutoCloseable {
   private static final int MAXIMUM_MISMATCH_COUNT = 5;
   private static final int QUERIES_PER_ANALYST = 5;
 
+  private final long seed;
   private final RandomChoices draws;
 
   /** Separate from {@link #draws}, so that a seed has the same queries with and without views. */
@@ -44,6 +45,7 @@ final class DifferentialRun implements AutoCloseable {
    * round-robin.
    */
   DifferentialRun(long seed, List<DatabaseServer> databases) throws Exception {
+    this.seed = seed;
     draws = new RandomChoices(seed);
     schema = RandomSchema.draw(draws, draws.drawOneOf(30, 300, 300, 3000));
     layout = new RandomLayout(schema, draws);
@@ -97,7 +99,7 @@ final class DifferentialRun implements AutoCloseable {
       } else if (draws.drawBernoulli(25)) {
         amendDocument();
       } else {
-        checkQuery(analyst, QueryGenerator.drawQuery(schema, commonFilter, draws));
+        checkQuery(analyst, QueryGenerator.drawQuery(seed, schema, commonFilter, draws));
       }
     }
   }
@@ -123,7 +125,8 @@ final class DifferentialRun implements AutoCloseable {
     }
     checkEachAnalyst(
         analysts,
-        analyst -> checkQuery(analyst, QueryGenerator.drawQuery(schema, commonFilter, draws)));
+        analyst ->
+            checkQuery(analyst, QueryGenerator.drawQuery(seed, schema, commonFilter, draws)));
     String source = draws.drawFrom(layout.getSourceNames());
     federation.stopSource(source);
     checkEachAnalyst(analysts, analyst -> checkPartialAnswer(analyst, source));

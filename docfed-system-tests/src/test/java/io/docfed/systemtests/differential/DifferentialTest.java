@@ -16,7 +16,7 @@ class DifferentialTest {
   private static final int STEP_COUNT = 400;
 
   static LongStream listSeeds() {
-    return listSeeds(2, 4);
+    return LongStream.concat(listSeeds(2, 4), LongStream.of(QueryGenerator.FIRST_JOIN_SEED + 1));
   }
 
   static LongStream listSeeds(long defaultFirstSeed, long defaultCount) {

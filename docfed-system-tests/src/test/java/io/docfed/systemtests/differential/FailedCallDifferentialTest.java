@@ -63,7 +63,9 @@ class FailedCallDifferentialTest {
   }
 
   static LongStream listSeeds() {
-    return DifferentialTest.listSeeds(1, MANAGED_SEED_COUNT + 3);
+    return LongStream.concat(
+        DifferentialTest.listSeeds(1, MANAGED_SEED_COUNT + 3),
+        LongStream.of(QueryGenerator.FIRST_JOIN_SEED, QueryGenerator.FIRST_JOIN_SEED + 1));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -87,12 +89,13 @@ class FailedCallDifferentialTest {
         new InMemoryFederation(
             new YAMLMapper().writeValueAsString(config), documents, List.of(), directory)) {
       for (int index = 0; index < QUERY_COUNT; index++) {
-        checkCase(federation, drawCase(schema, commonFilter, draws), draws);
+        checkCase(federation, drawCase(seed, schema, commonFilter, draws), draws);
       }
     }
   }
 
-  private static Case drawCase(RandomSchema schema, Term commonFilter, RandomChoices draws) {
+  private static Case drawCase(
+      long seed, RandomSchema schema, Term commonFilter, RandomChoices draws) {
     boolean listsIds = draws.drawBernoulli(40);
     TermGenerator terms = new TermGenerator(schema, draws);
     return new Case(
@@ -101,7 +104,7 @@ class FailedCallDifferentialTest {
                 "SELECT d.id FROM docs d WHERE " + terms.drawFilter(draws.drawInt(0, 2)).sql(),
                 terms.getParameters(),
                 null)
-            : QueryGenerator.drawQuery(schema, commonFilter, draws),
+            : QueryGenerator.drawQuery(seed, schema, commonFilter, draws),
         listsIds,
         draws.drawBernoulli(25)
             ? ViewCoverageDifferentialTest.drawRestrictedUser(schema, draws)

@@ -28,6 +28,9 @@ final class QueryGenerator {
     }
   }
 
+  /** From this seed on, the tests draw joins across documents. */
+  static final long FIRST_JOIN_SEED = 1000;
+
   private final RandomSchema schema;
   private final RandomChoices draws;
   private final TermGenerator terms;
@@ -52,6 +55,91 @@ final class QueryGenerator {
       case 2, 3 -> generator.drawGroupQuery(generator.drawDocuments());
       default -> generator.drawDocumentQuery();
     };
+  }
+
+  /** Draws the kind of query that the federation's seed selects. */
+  static RandomQuery drawQuery(
+      long seed, RandomSchema schema, Term commonFilter, RandomChoices draws) {
+    if (seed < FIRST_JOIN_SEED) {
+      return drawQuery(schema, commonFilter, draws);
+    }
+    QueryGenerator generator = new QueryGenerator(schema, commonFilter, draws);
+    Relation join = generator.drawJoinAcrossDocuments();
+    return switch (draws.drawInt(0, 3)) {
+      case 0 -> generator.drawGroupQuery(join);
+      case 1 ->
+          generator.createQuery(
+              "d.*", row -> row.rows().get("d"), join, generator.drawOrdering(join.keys));
+      default -> generator.drawRowQuery(join);
+    };
+  }
+
+  /** Joins the documents with the headers or items of a few others, on a field. */
+  private Relation drawJoinAcrossDocuments() {
+    String table = draws.drawBernoulli(40) ? "docs" : schema.drawCollection(draws);
+    List<Term> others =
+        createColumnTerms(
+            "e", table.equals("docs") ? schema.header() : schema.collections().get(table));
+    List<Term> columns = createColumnTerms("d", schema.header());
+    Term otherId = Term.ofColumn("e", schema.identity());
+    List<Term> links =
+        new ArrayList<>(List.of(otherId.compareWith(draws.drawOneOf("=", "<"), identity)));
+    for (Term other : others) {
+      columns.stream()
+          .filter(column -> column.type() == other.type())
+          .forEach(column -> links.add(other.compareWith("=", column)));
+    }
+    Term link = draws.drawFrom(links);
+    Term isPartner =
+        Term.connect(
+            true,
+            Stream.generate(() -> otherId.compareWith("=", createLiteral(schema.identity())))
+                .limit(draws.drawOneOf(1, 6))
+                .toList());
+    boolean isLeft = draws.drawBernoulli(30);
+    UnaryOperator<List<Bindings>> evaluator =
+        documents -> {
+          List<Map<String, Object>> partners =
+              documents.stream()
+                  .flatMap(document -> listRows(document, table))
+                  .filter(row -> isPartner.isTrue(Bindings.of(Map.of()).bindRow("e", row)))
+                  .toList();
+          return documents.stream()
+              .flatMap(
+                  document -> {
+                    List<Bindings> matches =
+                        partners.stream()
+                            .map(row -> document.bindRow("e", row))
+                            .filter(link::isTrue)
+                            .toList();
+                    return matches.isEmpty() && isLeft
+                        ? Stream.of(document.bindRow("e", Map.of()))
+                        : matches.stream();
+                  })
+              .toList();
+        };
+    return applyFilter(
+        new Relation(
+            "docs d %sJOIN %s e ON %s AND %s"
+                .formatted(isLeft ? "LEFT " : "", table, link.sql(), isPartner.sql()),
+            List.of(identity, otherId, others.getFirst()),
+            Stream.concat(columns.stream(), others.stream()).toList(),
+            evaluator),
+        draws.drawBernoulli(70) ? terms.drawFilter(draws.drawInt(0, 1)) : null);
+  }
+
+  /** Returns the document's header or items, each with its id. */
+  private static Stream<Map<String, Object>> listRows(Bindings bindings, String table) {
+    Map<String, Object> document = bindings.rows().get("d");
+    return table.equals("docs")
+        ? Stream.of(document)
+        : RandomSchema.getItems(document, table).stream()
+            .map(
+                item -> {
+                  Map<String, Object> row = new HashMap<>(item);
+                  row.put("id", document.get("id"));
+                  return row;
+                });
   }
 
   private Relation drawDocuments() {
