@@ -1,0 +1,20 @@
+# The test suite's time
+
+## Problem
+
+CI took 26 to 31 minutes on 32 cores. In a run of 26, the module tests summed to 1,165 s and the system tests to 3,100 s. The system tests began after 12 minutes, because Maven starts a module only when its dependencies have passed their tests, and then ran in four JVMs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More JVMs in each module, in one Maven run | Not timed. The chain of dependent modules still precedes the system tests, by about 5 minutes |
+| One module that runs all test classes from their jars | Rejected: tests use their module's directory and class path |
+| `surefire:test` alone, after a build | Rejected: Maven 3.8 resolves a sibling module only if a life cycle phase ran in the same process |
+| One build, then two Maven processes that compile nothing: modules in 2 JVMs each, system tests in 10 | Chosen. 13 min 51 s, beside other builds at a load average of 50 to 90 |
+
+The first such run failed with "address already in use": module tests drew random ports from the range that system tests reserve. Every test process now reserves a block of its own by a file lock.
+
+Longest-first ordering was not built. Surefire keeps those times in a file that each run rewrites.
+
+`./docfed test --quick` selects by package, so that a new test needs no tag.
