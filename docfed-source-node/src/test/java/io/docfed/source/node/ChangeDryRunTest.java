@@ -1,5 +1,6 @@
 package io.docfed.source.node;
 
+import io.docfed.source.store.ReadOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -168,7 +169,7 @@ class ChangeDryRunTest {
   }
 
   @Test
-  void answersForOtherDocumentsWhileTheStoreRefusesACommit() throws Exception {
+  void answersEveryReadWhileTheStoreRefusesACommit() throws Exception {
     commit(cluster.log.readHead(deadline), createDocument(1));
     cluster.assertServesExpectedData();
     store.dryRunHook =
@@ -181,10 +182,10 @@ class ChangeDryRunTest {
         };
     commit(cluster.log.readHead(deadline), createDocument(2));
     commit(cluster.log.readHead(deadline), createDocument(3));
-    ShardCluster.waitUntil(() -> canCountDocument(1));
-    assertThat(canCountDocument(2)).isFalse();
-    assertThat(canCountDocument(3)).isFalse();
-    assertThatThrownBy(() -> cluster.execute(new Subquery.Count(Selection.of())))
+    ShardCluster.waitUntil(() -> canCountDocument(2) && canCountDocument(3));
+    cluster.assertServesExpectedData();
+    assertThat(store.count(Selection.of(), ReadOptions.createLatest(deadline))).isEqualTo(1);
+    assertThatThrownBy(() -> prepare(cluster.readSnapshot(), createDocument(4)))
         .hasMessageContaining("shop");
 
     store.writeHook = () -> {};

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The shard's commits that follow the applied one, without a gap, as far as {@link LogPrefetcher}
- * has read them. Thread-safe.
+ * or {@link RefusedCommits} has read them. Thread-safe.
  */
 public final class PendingCommits implements AutoCloseable {
   private static final int MAX_COMMIT_COUNT = 8192;
@@ -216,6 +216,14 @@ public final class PendingCommits implements AutoCloseable {
     return isComplete
         ? new RetainedChanges(new PendingChanges(appliedCommit, changesById), amendments)
         : null;
+  }
+
+  /** Starts to load the rows of the amendments that are not chunked, before a read needs them. */
+  synchronized void requestSmallChanges() {
+    commits.stream()
+        .flatMap(commit -> commit.amendments().stream())
+        .filter(amendment -> !amendment.isChunked())
+        .forEach(amendment -> getAmendment(amendment).requestChange());
   }
 
   private PendingAmendment getAmendment(Commit.Amendment commit) {

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a node answer for the other documents while its database refuses a commit, such as after a
+ * Lets a node answer reads while its database refuses a commit, such as after a
  * new constraint. A failed write closes the store, so the node repeats it only when a dry run
  * passes. Used by one thread.
  */
@@ -45,13 +45,14 @@ final class RefusedCommits {
   }
 
   void recordReady() {
+    discardBacklog();
     hasBeenReady = true;
     failureNanos = null;
   }
 
   /** Must be called before the store is opened again. */
   void recordFailure(DocfedException failure) {
-    setBacklog(null);
+    discardBacklog();
     if (hasBeenReady
         && failure.getCode() == ErrorCode.SOURCE_ERROR
         && shard.source().store().getProperties().hasExternalDatabase()) {
@@ -66,7 +67,7 @@ final class RefusedCommits {
 
   /**
    * Returns why the store refuses the commit that follows position, or null if it should be
-   * applied. In the first case, the node answers what the waiting commits do not change.
+   * applied. In the first case, the node answers reads with a {@link Backlog}.
    */
   @Nullable String findRefusal(Commit commit, LogPosition position, Deadline deadline) {
     Long failure = failureNanos;
@@ -78,12 +79,20 @@ final class RefusedCommits {
             ? tryChanges(changes)
             : null;
     if (refusal == null) {
-      setBacklog(null);
+      discardBacklog();
       return null;
     }
     Backlog known =
-        Objects.requireNonNullElse(backlog, Backlog.startAt(state.getAppliedCommit(), position));
-    setBacklog(known.addPage(log.readCommits(shard.getName(), known.end(), deadline)));
+        backlog != null
+            ? backlog
+            : new Backlog(
+                new PendingCommits(
+                    shard.source(), state.getAppliedCommit(), state::signalPendingCommits),
+                position);
+    backlog = known.addPage(log.readCommits(shard.getName(), known.end(), deadline));
+    // A node that is not ready lets no read wait for the rows to load.
+    known.commits().requestSmallChanges();
+    state.setBacklog(backlog);
     return "it cannot apply commit %d: %s".formatted(commit.getNumber(), refusal);
   }
 
@@ -104,8 +113,11 @@ final class RefusedCommits {
     }
   }
 
-  private void setBacklog(@Nullable Backlog next) {
-    backlog = next;
-    state.setBacklog(next);
+  private void discardBacklog() {
+    if (backlog != null) {
+      state.setBacklog(null);
+      backlog.commits().close();
+      backlog = null;
+    }
   }
 }

@@ -165,9 +165,13 @@ public final class NodeState {
     signalPendingCommits();
   }
 
-  /** Returns null unless the node is ready, and is behind the log because of a large commit. */
+  /** Returns null unless the node is behind the log because of a large or a refused commit. */
   public @Nullable PendingCommits findPendingCommits() {
-    return isReady() ? pendingCommits : null;
+    if (isReady()) {
+      return pendingCommits;
+    }
+    Backlog observed = backlog;
+    return observed == null ? null : observed.commits();
   }
 
   /** Has the waiting requests check again whether they can run before their commit is applied. */
@@ -179,17 +183,12 @@ public final class NodeState {
     this.backlog = backlog;
   }
 
-  /**
-   * Returns the commit after which the store can answer the subquery, or throws if the node may not
-   * answer it.
-   */
-  public long resolveRequiredCommit(Subquery<?> subquery, long lastCommit) {
+  /** Throws unless the node may answer a read whose snapshot has that last commit of the shard. */
+  public void checkReadable(long lastCommit) {
     Backlog observed = backlog;
-    if (observed != null && !isStopped() && observed.canAnswer(subquery, lastCommit)) {
-      return Math.min(lastCommit, observed.appliedCommit());
+    if (observed == null || isStopped() || lastCommit > observed.end().number()) {
+      checkReady();
     }
-    checkReady();
-    return lastCommit;
   }
 
   public void checkReady() {

@@ -63,10 +63,6 @@ public final class SubqueryService implements AutoCloseable {
       boolean bulk,
       boolean includesHiddenRows,
       boolean reportsConflicts) {
-    RequestHeader withLastCommit(long number) {
-      return new RequestHeader(snapshot, number, bulk, includesHiddenRows, reportsConflicts);
-    }
-
     static RequestHeader read(
         ByteReader input, boolean includesHiddenRows, boolean reportsConflicts) {
       return new RequestHeader(
@@ -148,11 +144,11 @@ public final class SubqueryService implements AutoCloseable {
       Thread.startVirtualThread(() -> call.runHandler(_ -> respondWithoutRows(call, subquery)));
       return;
     }
-    long requiredCommit = state.resolveRequiredCommit(subquery, header.lastCommit());
+    state.checkReadable(header.lastCommit());
     visibility.checkReadable(subquery);
     if (!(subquery instanceof Subquery.Statistics)) {}
 
-    scheduleSubquery(call, header.withLastCommit(requiredCommit), subquery, state.getIdConflicts());
+    scheduleSubquery(call, header, subquery, state.getIdConflicts());
   }
 
   /**

@@ -1,4 +1,4 @@
-"""A shard must keep answering if its owner adds a constraint before the node has applied a commit.
+"""A shard must accept amendments if its owner adds a constraint before the node has applied a commit.
 
 With --control, the committed value satisfies the constraint.
 """
@@ -43,7 +43,8 @@ def test_late_constraint(cluster):
         finally:
             postgres.execute("INSERT INTO commit_signals DEFAULT VALUES")
         transaction.result()
-    status, body = cluster.wait_for_answer("SELECT sum(total) FROM orders", 15)
+    cluster.wait_for_answer("SELECT sum(total) FROM orders", 15)
+    status, body = cluster.send_amendment(2, set={"total": 6})
     return status != 200, describe_response(status, body)
 
 
