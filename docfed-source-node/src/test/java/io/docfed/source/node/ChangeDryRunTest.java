@@ -1,6 +1,5 @@
 package io.docfed.source.node;
 
-import io.docfed.source.store.ReadOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +24,7 @@ import io.docfed.source.node.prepare.ChangeDryRuns;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
+import io.docfed.source.store.ReadOptions;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.Orders;
 import java.io.IOException;

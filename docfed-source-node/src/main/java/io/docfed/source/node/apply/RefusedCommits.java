@@ -13,14 +13,13 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.storage.ShardStorage;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a node answer reads while its database refuses a commit, such as after a
- * new constraint. A failed write closes the store, so the node repeats it only when a dry run
- * passes. Used by one thread.
+ * Lets a node answer reads while its database refuses a commit, such as after a new constraint. A
+ * failed write closes the store, so the node repeats it only when a dry run passes. Used by one
+ * thread.
  */
 final class RefusedCommits {
   /** A write can pass where its dry run fails, by overriding a constraint or waiting for a lock. */

@@ -3,7 +3,6 @@ package io.docfed.source.node.lifecycle;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.subquery.Subquery;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.client.StatusReason;
 import io.docfed.source.client.StatusReason.Code;
