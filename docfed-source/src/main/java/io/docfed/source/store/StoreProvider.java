@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the stores of one type. Found by {@link java.util.ServiceLoader}. */
 public interface StoreProvider {
+  /** The directory of a store that {@link #openReadOnly} opens, which must write no file. */
+  Path NO_DIRECTORY = Path.of("");
+
   /** Returns the name that a source's configuration selects. */
   String type();
 
@@ -59,7 +62,7 @@ public interface StoreProvider {
             source.replicaCount(),
             store,
             null);
-    return open(schema, new Shard(shard.index(), readOnly, shard.number()), Path.of(""), false);
+    return open(schema, new Shard(shard.index(), readOnly, shard.number()), NO_DIRECTORY, false);
   }
 
   /**

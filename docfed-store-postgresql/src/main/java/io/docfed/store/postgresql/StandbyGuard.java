@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import io.docfed.source.store.StoreProvider;
 import io.docfed.storage.DurableFiles;
 import io.docfed.store.postgresql.table.Sql;
 import java.io.IOException;
@@ -28,7 +29,7 @@ final class StandbyGuard {
   /** Returns the statement, possibly empty, that refuses a new session on such a standby. */
   static String formatSessionCheck(PostgresSettings settings, Path directory) {
     Endpoint endpoint = settings.endpoint();
-    if (endpoint.hasTargetServerType()) {
+    if (endpoint.hasTargetServerType() || directory.equals(StoreProvider.NO_DIRECTORY)) {
       return "";
     }
     Path file = directory.resolve(FILE_NAME);

@@ -102,6 +102,14 @@ class StandbyTest extends ReadOnlyFixture {
   }
 
   @Test
+  void storeWithoutADirectoryWritesNoFile() {
+    new PostgresStoreProvider()
+        .openReadOnly(source.schema, source.configureShard(true, ""))
+        .close();
+    assertThat(Path.of("primary-url")).doesNotExist();
+  }
+
+  @Test
   void refusesAPrimaryThatHasBecomeAStandby() throws Exception {
     String options = formatOptions("", SECOND_SERVER);
     try (Store store = source.openReadOnly(options)) {
