@@ -64,7 +64,7 @@ Calculated for 275 KB, 1,700 rows and 12.8 calls. "Assumed" marks a unit cost th
 | reading rows | 100 ns a row (assumed equal to writing them) | 0.17 | sources: 8.1 |
 | compression between nodes | [3.7 µs a KB](compression.md), 89 KB | 0.33 | |
 | JSON | [100 ns a row](search-cpu.md) | 0.17 | mediators: 4.7 |
-| the response's zstd | 2 µs a KB (assumed) | 0.55 | |
+| the response's zstd | [2 µs a KB](compression.md) | 0.55 | |
 | all | | 2.3 | 18.8 |
 
 The floor of latency is three round trips, 7.5 ms, against a median of 13.4. `count_by_port` makes no call but the snapshot read, and takes 5.8 ms.
