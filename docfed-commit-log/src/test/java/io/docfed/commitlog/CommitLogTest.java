@@ -339,7 +339,8 @@ class CommitLogTest {
           }
         });
     log.putMetadata("a", new byte[0], NO_DEADLINE);
-    assertThat(log.readHead(NO_DEADLINE)).isEqualTo(log.readHead(NO_DEADLINE));
+    assertThat(log.readHead(NO_DEADLINE).metadataVersion()).isEqualTo(1);
+    assertThat(log.readHead(NO_DEADLINE).metadataVersion()).isEqualTo(1);
     assertThat(checkCount).hasValue(1);
 
     log.putMetadata("b", new byte[0], NO_DEADLINE);
