@@ -164,6 +164,30 @@ class RecoveryTest {
   }
 
   @Test
+  void savesTheRowsOfAnAmendmentThatADatabaseHasOnlyPrepared() throws Exception {
+    startCluster();
+    cluster.runCommand("backup", "--output", backup).requireSuccess();
+    // A prepare leaves the position unchanged, so treasury accepts the amendment and never applies
+    // it.
+    server.execute(
+        "treasury",
+        """
+        DO $$ BEGIN
+          EXECUTE format('ALTER TABLE docfed.state ADD CONSTRAINT is_stalled CHECK (position = %s)', (SELECT position FROM docfed.state));
+        END $$""");
+    addPayment(2, 1);
+    cluster.createClient(0).sendQuery("SELECT status FROM orders").requireSuccess();
+    deleteNodes();
+    server.execute("treasury", "ALTER TABLE docfed.state DROP CONSTRAINT is_stalled");
+
+    assertThat(runFailing("recover", "--from", backup))
+        .contains("treasury: it has not applied amendments", "treasury lacks its part", "id [2]");
+    assertThat(cluster.getDataDirectory().resolve("nodes/treasury/prepared-changes.jsonl"))
+        .content()
+        .contains("\"id\":2", "\"before\":null,\"after\":{\"n\":1,\"amount\":500}");
+  }
+
+  @Test
   void asksBeforeItCombinesDatabasesWithAnOlderEmbeddedSource() throws Exception {
     startCluster();
     cluster.runCommand("backup", "--output", backup).requireSuccess();

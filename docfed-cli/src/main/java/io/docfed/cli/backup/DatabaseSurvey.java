@@ -58,6 +58,7 @@ final class DatabaseSurvey {
           new ArrayList<>());
   private final List<String> comparedNames = new ArrayList<>();
   private final List<DatabaseState> states = new ArrayList<>();
+  private final Map<String, NodeConfig> localNodesByShard = new LinkedHashMap<>();
   private final Map<String, SurvivingDatabase> databasesByShard = new LinkedHashMap<>();
 
   private DatabaseSurvey(
@@ -147,16 +148,15 @@ final class DatabaseSurvey {
 
   private void addDatabase(Shard shard, List<NodeConfig> localNodes) {
     String name = shard.getName();
-    boolean isManaged = SurvivingDatabase.isManaged(schema, shard);
-    if ((hasBackup || !isManaged)
-        && StoreProvider.forSource(shard.source()).isDatabaseEmpty(schema, shard)) {
-      addLostStore(shard, localNodes, "its database is empty");
-      return;
-    }
-    if (!isManaged) {
-      addDoubt(name, "its database has rows, but no record of the commits that it holds");
-      // A new log has no earlier rows to compare, so the node adopts these.
-      result.rebaselinedNodes().addAll(hasBackup ? localNodes : List.of());
+    boolean isEmpty = StoreProvider.forSource(shard.source()).isDatabaseEmpty(schema, shard);
+    if (!SurvivingDatabase.isManaged(schema, shard)) {
+      if (isEmpty) {
+        addLostStore(shard, localNodes, "its database is empty");
+      } else {
+        addDoubt(name, "its database has rows, but no record of the commits that it holds");
+        // A new log has no earlier rows to compare, so the node adopts these.
+        result.rebaselinedNodes().addAll(hasBackup ? localNodes : List.of());
+      }
       return;
     }
     SurvivingDatabase database;
@@ -168,12 +168,16 @@ final class DatabaseSurvey {
       return;
     }
     databasesByShard.put(name, database);
+    localNodes.forEach(node -> localNodesByShard.put(name, node));
     DatabaseState state = database.readState();
     states.add(state);
     comparedNames.add(name);
     boolean isNewer = state.isNewerThan(log);
     if (isNewer) {
       result.rebaselinedNodes().addAll(localNodes);
+    } else if (isEmpty && hasBackup) {
+      // The log holds no adopted rows.
+      result.restoredNodes().addAll(localNodes);
     }
     result
         .findings()
@@ -187,10 +191,13 @@ final class DatabaseSurvey {
                         : isNewer ? ", which the backup lacks" : ", which the backup has"));
   }
 
-  private void compareDatabases() {
+  private void compareDatabases() throws IOException {
     Map<String, Long> afterNumbersByShard = new TreeMap<>();
     for (Doubt doubt : AgreementCheck.listDoubts(log, comparedNames, states)) {
       addDoubt(doubt.shardName(), describeDoubt(doubt));
+      if (doubt instanceof Doubt.PreparedAmendments) {
+        savePreparedChanges(doubt.shardName());
+      }
       if (doubt instanceof Doubt.LaterChanges later) {
         afterNumbersByShard.merge(doubt.shardName(), later.afterNumber(), Math::min);
       }
@@ -208,6 +215,18 @@ final class DatabaseSurvey {
                     .formatted(afterNumber, formatIds(ids)));
           }
         });
+  }
+
+  /** They may be the only copy of an acknowledged amendment, and the rebaseline deletes them. */
+  private void savePreparedChanges(String shardName) throws IOException {
+    NodeConfig node = localNodesByShard.get(shardName);
+    if (node != null) {
+      Path file =
+          cluster.getDirectory().getNodeDirectory(node.getName()).resolve("prepared-changes.jsonl");
+      DurableFiles.writeString(
+          file, Objects.requireNonNull(databasesByShard.get(shardName)).formatPreparedChanges());
+      addDoubt(shardName, "the rows of those amendments are in " + file);
+    }
   }
 
   private String describeDoubt(Doubt doubt) {

@@ -3,6 +3,7 @@ package io.docfed.model.json;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.DataType;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
@@ -32,6 +33,13 @@ public final class JsonValues {
     writeString(output, name);
     output.writeByte(':');
     return output.toByteArray();
+  }
+
+  /** Returns a stored value as JSON. */
+  public static String formatStoredValue(DataType type, @Nullable Object value) {
+    return new String(
+        Codecs.encode(output -> writeStoredValue(output, type, value, false)),
+        StandardCharsets.UTF_8);
   }
 
   public static void writeNull(ByteWriter output) {

@@ -10,6 +10,7 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
 import io.docfed.source.node.transfer.ImportStaging;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConcurrentDryRunStore;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,10 +98,7 @@ public final class Intents {
         (key, value) -> {
           ByteReader input = new ByteReader(value);
           long snapshot = input.readVarLong();
-          List<ConstraintValue> values = new ArrayList<>();
-          for (int i = input.readVarInt(); i > 0; i--) {
-            values.add(ConstraintValue.read(input));
-          }
+          List<ConstraintValue> values = Codecs.readList(input, ConstraintValue::read);
           DocumentChange change =
               tracksChanges
                   ? DocumentChange.read(input)
@@ -114,6 +113,18 @@ public final class Intents {
 
   public int getCount() {
     return intentCount;
+  }
+
+  /** Reads each intent's snapshot and change from the journal. */
+  public void scanChanges(BiConsumer<Long, DocumentChange> consumer) {
+    store.scanJournal(
+        PREFIX,
+        (_, value) -> {
+          ByteReader input = new ByteReader(value);
+          long snapshot = input.readVarLong();
+          var _ = Codecs.readList(input, ConstraintValue::read);
+          consumer.accept(snapshot, DocumentChange.read(input));
+        });
   }
 
   /** Returns, for each document with an intent, the snapshot of its newest one. */

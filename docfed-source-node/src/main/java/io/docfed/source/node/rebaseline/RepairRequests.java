@@ -1,7 +1,5 @@
 package io.docfed.source.node.rebaseline;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -13,9 +11,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.io.Codecs;
 import io.docfed.model.json.JsonValues;
-import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
@@ -175,7 +171,9 @@ final class RepairRequests {
     return JsonNodeFactory.instance
         .objectNode()
         .put("type", schema.name())
-        .putRawValue("id", new RawValue(formatValue(schema.identityType(), id.getStoredValue())));
+        .putRawValue(
+            "id",
+            new RawValue(JsonValues.formatStoredValue(schema.identityType(), id.getStoredValue())));
   }
 
   private static void putValues(ObjectNode target, RowDifference difference) {
@@ -184,13 +182,8 @@ final class RepairRequests {
 
   private static void putValues(ObjectNode target, Row row, List<Field> fields) {
     for (Field field : fields) {
-      target.putRawValue(field.name(), new RawValue(formatValue(field.type(), row.get(field))));
+      target.putRawValue(
+          field.name(), new RawValue(JsonValues.formatStoredValue(field.type(), row.get(field))));
     }
-  }
-
-  /** Returns a stored value as JSON. */
-  static String formatValue(DataType type, @Nullable Object value) {
-    return new String(
-        Codecs.encode(output -> JsonValues.writeStoredValue(output, type, value, false)), UTF_8);
   }
 }

@@ -1,6 +1,7 @@
 package io.docfed.source.node.rebaseline;
 
 import com.google.common.collect.Lists;
+import io.docfed.model.json.JsonValues;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.value.Row;
@@ -42,6 +43,6 @@ record RowDifference(
   }
 
   String formatKey() {
-    return RepairRequests.formatValue(fragment.getKeyField().type(), key.itemKey());
+    return JsonValues.formatStoredValue(fragment.getKeyField().type(), key.itemKey());
   }
 }

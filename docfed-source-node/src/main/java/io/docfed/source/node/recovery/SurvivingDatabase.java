@@ -83,6 +83,21 @@ public final class SurvivingDatabase implements AutoCloseable {
             .ids());
   }
 
+  /** Returns the rows that the undecided amendments would change, as JSON Lines. */
+  public String formatPreparedChanges() {
+    PreparedChangeFormatter formatter =
+        new PreparedChangeFormatter(storage.getSchema(), shard.source());
+    StringBuilder text = new StringBuilder();
+    storage.run(
+        data ->
+            data.intents.scanChanges(
+                (snapshot, change) ->
+                    formatter
+                        .formatLines(snapshot, change)
+                        .forEach(line -> text.append(line).append('\n'))));
+    return text.toString();
+  }
+
   @Override
   public void close() {
     storage.close();
