@@ -84,7 +84,7 @@ public final class AccountEndpoints {
                         .put("confirmed", !accounts.unconfirmedNames().contains(user.name())))
             .toList();
     exchange.writeJson(
-        Map.of("users", users, "role_claims_confirmed", !accounts.roleClaimsUnconfirmed()));
+        Map.of("users", users, "role_claims_confirmed", !accounts.areRoleClaimsUnconfirmed()));
   }
 
   private void putUser(Exchange exchange) {

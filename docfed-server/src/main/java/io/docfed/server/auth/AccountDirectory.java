@@ -10,16 +10,14 @@ import io.docfed.server.json.Json;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -39,9 +37,6 @@ public final class AccountDirectory {
   public static final Duration MAX_AGE = Duration.ofSeconds(3);
   public static final Duration MAX_TOKEN_LIFETIME = Duration.ofDays(3650);
 
-  /** Every node holds the map in memory, and reads it whole after each change. */
-  private static final long MAX_STORED_BYTES = 32 << 20;
-
   private static final Duration REFRESH_AGE = Duration.ofSeconds(1);
 
   /** An identity provider chooses the subjects, and each needs a stored user to get a policy. */
@@ -52,6 +47,7 @@ public final class AccountDirectory {
   private record Copy(Accounts accounts, Map<String, byte[]> entries, long readStartNanos) {}
 
   private final AccountStore store;
+  private final AccountWriter writer;
   private final Clock clock;
   private final LongSupplier nanoClock;
   private final AtomicBoolean refreshing = new AtomicBoolean();
@@ -61,6 +57,7 @@ public final class AccountDirectory {
 
   public AccountDirectory(AccountStore store, Clock clock, LongSupplier nanoClock) {
     this.store = store;
+    writer = new AccountWriter(store, this::decodeAccounts);
     this.clock = clock;
     this.nanoClock = nanoClock;
   }
@@ -110,10 +107,17 @@ public final class AccountDirectory {
       Accounts accounts =
           current != null && haveEqualContent(current.entries(), entries)
               ? current.accounts()
-              : Accounts.decode(entries);
+              : decodeAccounts(entries);
       copy = new Copy(accounts, entries, startNanos);
       return accounts;
     }
+  }
+
+  private Accounts decodeAccounts(Map<String, byte[]> entries) {
+    Copy current = copy;
+    return current == null
+        ? Accounts.decode(entries)
+        : current.accounts().copyWithChanges(current.entries(), entries);
   }
 
   private Map<String, byte[]> readStore() {
@@ -166,15 +170,19 @@ public final class AccountDirectory {
         });
   }
 
-  /** Deletes a user and all of the user's tokens. No JWT's role claim applies to the name again. */
+  /**
+   * Deletes a user and all of the user's tokens. No JWT's role claim applies to the name again.
+   * Access ends with the second write, which waits for no other change. Each earlier state is safe.
+   */
   public void deleteUser(String name) {
+    String incarnation = getUser(readLatest(), name).incarnation();
+    store.put(Accounts.DELETED_PREFIX + name, new byte[0]);
+    store.put(Accounts.USER_PREFIX + name, null);
     runTransaction(
         (accounts, changes) -> {
-          getUser(accounts, name);
-          changes.put(Accounts.DELETED_PREFIX + name, Optional.of(new byte[0]));
-          changes.put(Accounts.USER_PREFIX + name, Optional.empty());
           changes.put(Accounts.UNCONFIRMED_PREFIX + name, Optional.empty());
-          changes.putAll(listTokenRemovals(accounts, token -> token.user().equals(name)));
+          changes.putAll(
+              listTokenRemovals(accounts, token -> token.incarnation().equals(incarnation)));
         });
   }
 
@@ -251,14 +259,15 @@ public final class AccountDirectory {
         });
   }
 
+  /** Waits for no other change. */
   public void revokeToken(String tokenId) {
-    runTransaction(
-        (accounts, changes) -> {
-          changes.putAll(listTokenRemovals(accounts, token -> token.getId().equals(tokenId)));
-          if (changes.isEmpty()) {
-            throw new DocfedException(ErrorCode.NOT_FOUND, "no token has the id " + tokenId);
-          }
-        });
+    Set<String> keys =
+        listTokenRemovals(readLatest(), token -> token.getId().equals(tokenId)).keySet();
+    if (keys.isEmpty()) {
+      throw new DocfedException(ErrorCode.NOT_FOUND, "no token has the id " + tokenId);
+    }
+    keys.forEach(key -> store.put(key, null));
+    readLatest();
   }
 
   private void runTransaction(BiConsumer<Accounts, Map<String, Optional<byte[]>>> transaction) {
@@ -269,46 +278,12 @@ public final class AccountDirectory {
         });
   }
 
-  /** Repeats the transaction until its changes apply to the accounts that it read. */
+  /** Returns once this mediator's copy has the changes. */
   @CanIgnoreReturnValue
-  private <T> T callTransaction(
-      BiFunction<Accounts, Map<String, Optional<byte[]>>, T> transaction) {
-    AtomicReference<T> result = new AtomicReference<>();
-    store.update(
-        entries -> {
-          Map<String, Optional<byte[]>> changes = new HashMap<>();
-          result.set(transaction.apply(Accounts.decode(entries), changes));
-          checkSize(entries, changes);
-          return changes;
-        });
+  private <T> T callTransaction(AccountWriter.Transaction<T> transaction) {
+    T result = writer.callTransaction(transaction);
     readLatest();
-    return Objects.requireNonNull(result.get());
-  }
-
-  /** A change that adds no bytes always passes, so that an oversized map can shrink. */
-  private static void checkSize(
-      Map<String, byte[]> entries, Map<String, Optional<byte[]>> changes) {
-    long addedBytes = 0;
-    for (Map.Entry<String, Optional<byte[]>> change : changes.entrySet()) {
-      String key = change.getKey();
-      addedBytes +=
-          measureEntry(key, change.getValue().orElse(null)) - measureEntry(key, entries.get(key));
-    }
-    long totalBytes =
-        addedBytes
-            + entries.entrySet().stream()
-                .mapToLong(entry -> measureEntry(entry.getKey(), entry.getValue()))
-                .sum();
-    if (addedBytes > 0 && totalBytes > MAX_STORED_BYTES) {
-      throw new DocfedException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the users and tokens would take %d bytes, and the limit is %d; delete some, or shorten their row filters"
-              .formatted(totalBytes, MAX_STORED_BYTES));
-    }
-  }
-
-  private static long measureEntry(String key, byte @Nullable [] value) {
-    return value == null ? 0 : key.length() + value.length;
+    return result;
   }
 
   private static Map<String, Optional<byte[]>> listTokenRemovals(

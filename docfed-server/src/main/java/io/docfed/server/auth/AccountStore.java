@@ -3,6 +3,7 @@ package io.docfed.server.auth;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A small key-value map that all mediators share. Its methods block, and may throw. */
 public interface AccountStore {
@@ -11,4 +12,7 @@ public interface AccountStore {
 
   /** Changes entries atomically, as {@link io.docfed.commitlog.CommitLog#updateMetadata} does. */
   void update(Function<Map<String, byte[]>, Map<String, Optional<byte[]>>> editor);
+
+  /** Sets an entry, or removes it if value is null. It conflicts with no other write. */
+  void put(String key, byte @Nullable [] value);
 }

@@ -1,23 +1,25 @@
 package io.docfed.server.auth;
 
+import com.google.common.collect.Sets;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.access.Role;
 import io.docfed.server.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable copy of the stored users and tokens.
+ * A copy of the stored users and tokens, which nothing changes once it is shared.
  *
  * @param policiesByRoleName the roles that a JWT without a stored user can claim
  * @param deletedNames every name that was ever deleted
  * @param unconfirmedNames users from a backup, who have no access until they are confirmed
- * @param roleClaimsUnconfirmed whether JWTs without a stored user are refused since a restore
+ * @param flags the keys that name a state of all accounts
  */
 public record Accounts(
     Map<String, User> usersByName,
@@ -25,7 +27,7 @@ public record Accounts(
     Map<String, RolePolicy> policiesByRoleName,
     Set<String> deletedNames,
     Set<String> unconfirmedNames,
-    boolean roleClaimsUnconfirmed) {
+    Set<String> flags) {
   static final String USER_PREFIX = "user/";
   static final String TOKEN_PREFIX = "token/";
   static final String ROLE_POLICY_PREFIX = "role-policy/";
@@ -33,14 +35,73 @@ public record Accounts(
   static final String UNCONFIRMED_PREFIX = "unconfirmed-user/";
   static final String UNCONFIRMED_ROLE_CLAIMS_KEY = "unconfirmed-role-claims";
 
+  private static final Accounts EMPTY =
+      new Accounts(Map.of(), Map.of(), Map.of(), Set.of(), Set.of(), Set.of());
+
   public static Accounts decode(Map<String, byte[]> entries) {
-    return new Accounts(
-        decodeEntries(entries, USER_PREFIX, User.class),
-        decodeEntries(entries, TOKEN_PREFIX, StoredToken.class),
-        decodeEntries(entries, ROLE_POLICY_PREFIX, RolePolicy.class),
-        listNames(entries, DELETED_PREFIX),
-        listNames(entries, UNCONFIRMED_PREFIX),
-        entries.containsKey(UNCONFIRMED_ROLE_CLAIMS_KEY));
+    return EMPTY.copyWithChanges(Map.of(), entries);
+  }
+
+  /** Returns a new copy for {@code entries}, and decodes only those that differ from this one's. */
+  Accounts copyWithChanges(Map<String, byte[]> ownEntries, Map<String, byte[]> entries) {
+    Accounts copy =
+        new Accounts(
+            new HashMap<>(usersByName),
+            new HashMap<>(tokensByHash),
+            new HashMap<>(policiesByRoleName),
+            new HashSet<>(deletedNames),
+            new HashSet<>(unconfirmedNames),
+            new HashSet<>(flags));
+    Sets.difference(ownEntries.keySet(), entries.keySet()).forEach(key -> copy.setEntry(key, null));
+    entries.forEach(
+        (key, value) -> {
+          if (!Arrays.equals(value, ownEntries.get(key))) {
+            copy.setEntry(key, value);
+          }
+        });
+    return copy;
+  }
+
+  /** Applies a stored entry, or its removal if value is null. Ignores the keys of other owners. */
+  void setEntry(String key, byte @Nullable [] value) {
+    int nameStart = key.indexOf('/') + 1;
+    String name = key.substring(nameStart);
+    switch (nameStart == 0 ? key : key.substring(0, nameStart)) {
+      case USER_PREFIX -> setRecord(usersByName, name, value, User.class);
+      case TOKEN_PREFIX -> setRecord(tokensByHash, name, value, StoredToken.class);
+      case ROLE_POLICY_PREFIX -> setRecord(policiesByRoleName, name, value, RolePolicy.class);
+      case DELETED_PREFIX -> setMember(deletedNames, name, value != null);
+      case UNCONFIRMED_PREFIX -> setMember(unconfirmedNames, name, value != null);
+      case UNCONFIRMED_ROLE_CLAIMS_KEY -> setMember(flags, key, value != null);
+      default -> {}
+    }
+  }
+
+  private static <T> void setRecord(
+      Map<String, T> records, String name, byte @Nullable [] value, Class<T> type) {
+    try {
+      if (value == null) {
+        records.remove(name);
+      } else {
+        records.put(name, Json.MAPPER.readValue(value, type));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot decode the %s %s".formatted(type.getSimpleName(), name), e);
+    }
+  }
+
+  private static void setMember(Set<String> names, String name, boolean isMember) {
+    if (isMember) {
+      names.add(name);
+    } else {
+      names.remove(name);
+    }
+  }
+
+  /** Returns whether JWTs without a stored user are refused since a restore. */
+  public boolean areRoleClaimsUnconfirmed() {
+    return flags.contains(UNCONFIRMED_ROLE_CLAIMS_KEY);
   }
 
   /**
@@ -50,35 +111,11 @@ public record Accounts(
   public static Map<String, byte[]> suspendAccess(Map<String, byte[]> entries) {
     Map<String, byte[]> suspended = new HashMap<>(entries);
     suspended.keySet().removeIf(key -> key.startsWith(TOKEN_PREFIX));
-    for (String name : listNames(entries, USER_PREFIX)) {
+    for (String name : decode(entries).usersByName().keySet()) {
       suspended.put(UNCONFIRMED_PREFIX + name, new byte[0]);
     }
     suspended.put(UNCONFIRMED_ROLE_CLAIMS_KEY, new byte[0]);
     return suspended;
-  }
-
-  private static Set<String> listNames(Map<String, byte[]> entries, String prefix) {
-    return entries.keySet().stream()
-        .filter(key -> key.startsWith(prefix))
-        .map(key -> key.substring(prefix.length()))
-        .collect(Collectors.toSet());
-  }
-
-  private static <T> Map<String, T> decodeEntries(
-      Map<String, byte[]> entries, String prefix, Class<T> type) {
-    Map<String, T> values = new HashMap<>();
-    for (Map.Entry<String, byte[]> entry : entries.entrySet()) {
-      if (entry.getKey().startsWith(prefix)) {
-        try {
-          values.put(
-              entry.getKey().substring(prefix.length()),
-              Json.MAPPER.readValue(entry.getValue(), type));
-        } catch (IOException e) {
-          throw new UncheckedIOException("cannot decode the entry " + entry.getKey(), e);
-        }
-      }
-    }
-    return values;
   }
 
   @Nullable User findConfirmedUser(String name) {
@@ -87,7 +124,9 @@ public record Accounts(
 
   /** Returns whether a JWT for this name may take its role from the provider. */
   boolean acceptsRoleClaim(String name) {
-    return !roleClaimsUnconfirmed && !usersByName.containsKey(name) && !deletedNames.contains(name);
+    return !areRoleClaimsUnconfirmed()
+        && !usersByName.containsKey(name)
+        && !deletedNames.contains(name);
   }
 
   /** Returns the policy of people who claim the role, or null if the claim grants nothing. */

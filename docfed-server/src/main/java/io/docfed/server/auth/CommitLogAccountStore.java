@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the accounts in the commit log's replicated map. */
 public final class CommitLogAccountStore implements AccountStore {
@@ -25,5 +26,10 @@ public final class CommitLogAccountStore implements AccountStore {
   @Override
   public void update(Function<Map<String, byte[]>, Map<String, Optional<byte[]>>> editor) {
     commitLog.updateMetadata(editor, Deadline.after(TIMEOUT));
+  }
+
+  @Override
+  public void put(String key, byte @Nullable [] value) {
+    commitLog.putMetadata(key, value, Deadline.after(TIMEOUT));
   }
 }

@@ -22,8 +22,6 @@ import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.server.ServerOptions;
 import io.docfed.server.request.ActiveRequest;
@@ -43,11 +41,8 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,31 +52,14 @@ class AuthenticatorTest {
   private static final Principal ALICE =
       new Principal("alice", Role.ANALYST, new AccessPolicy("region = 'N'", Set.of("total")));
 
-  private final Map<String, byte[]> entries = new ConcurrentHashMap<>();
+  private final InMemoryAccountStore store = new InMemoryAccountStore();
+  private final Map<String, byte[]> entries = store.entries;
   private final AtomicLong skewNanos = new AtomicLong();
   private final AccountDirectory directory = createDirectory();
-  private volatile boolean storeIsDown;
   private ECKey key;
   private HttpServer provider;
 
   private AccountDirectory createDirectory() {
-    AccountStore store =
-        new AccountStore() {
-          @Override
-          public Map<String, byte[]> readAll() {
-            if (storeIsDown) {
-              throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "no quorum");
-            }
-            return Map.copyOf(entries);
-          }
-
-          @Override
-          public void update(Function<Map<String, byte[]>, Map<String, Optional<byte[]>>> editor) {
-            editor
-                .apply(readAll())
-                .forEach((name, value) -> entries.compute(name, (_, _) -> value.orElse(null)));
-          }
-        };
     return new AccountDirectory(
         store, Clock.systemUTC(), () -> System.nanoTime() + skewNanos.get());
   }
@@ -202,7 +180,7 @@ class AuthenticatorTest {
     String token = issueToken("alice");
     Authenticator authenticator = createAuthenticator(Duration.ZERO);
     assertThat(authenticator.authenticate(token)).isEqualTo(ALICE);
-    storeIsDown = true;
+    store.isDown = true;
     skewNanos.set(AccountDirectory.MAX_AGE.toNanos());
     assertThatThrownBy(() -> authenticator.authenticate(token)).hasMessage("no quorum");
     assertThat(authenticator.authenticate("root")).isEqualTo(Principal.ADMINISTRATOR);
@@ -263,7 +241,7 @@ class AuthenticatorTest {
     request.start(Duration.ofHours(1).toMillis());
     try (var _ = new RevocationMonitor(tracker, createAuthenticator(Duration.ZERO))) {
       request.awaitAudit();
-      storeIsDown = true;
+      store.isDown = true;
       skewNanos.addAndGet(2 * AccountDirectory.MAX_AGE.toNanos());
       assertThatThrownBy(request::awaitAudit).hasMessageContaining("no quorum");
     }
@@ -329,7 +307,7 @@ class AuthenticatorTest {
     ActiveRequest request = tracker.begin(Operation.QUERY, ALICE, new Client("http", "local"));
     request.setToken(issueToken("alice"));
     Deadline deadline = request.start(Duration.ofHours(1).toMillis()).getDeadline();
-    storeIsDown = true;
+    store.isDown = true;
     try (var _ = new RevocationMonitor(tracker, createAuthenticator(Duration.ZERO))) {
       await()
           .untilAsserted(() -> assertThatThrownBy(deadline::check).hasMessageContaining("cancel"));
