@@ -17,13 +17,6 @@
     </dependency>
     <dependency>
       <groupId>io.docfed</groupId>
-      <artifactId>docfed-source</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.docfed</groupId>
       <artifactId>docfed-commit-log</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

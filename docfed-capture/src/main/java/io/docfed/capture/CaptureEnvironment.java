@@ -1,5 +1,6 @@
 package io.docfed.capture;
 
+import io.docfed.source.client.ShardImport;
 import io.docfed.capture.batch.Batch;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
@@ -25,7 +26,7 @@ public record CaptureEnvironment(
     OwnerDatabase database,
     CommitLog log,
     SourceClient sources,
-    ShardWriter writer,
+    ImportTarget importTarget,
     Limits limits,
     LongSupplier clock,
     Deadline lifetime) {
@@ -42,6 +43,11 @@ public record CaptureEnvironment(
       return new Limits(
           new Batch.Settings(temporaryDirectory, 16 << 20), 1 << 20, 2 << 20, 256 << 10, 512);
     }
+  }
+
+  /** See {@link ShardWriter#beginImport}. */
+  public interface ImportTarget {
+    ShardImport beginImport(Shard shard, String importId, Deadline deadline);
   }
 
   /** Returns the shards of the other versioned sources that may hold a header with the same id. */

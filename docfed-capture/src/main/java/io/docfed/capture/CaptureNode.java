@@ -39,8 +39,7 @@ public final class CaptureNode implements AutoCloseable {
             source,
             database,
             log,
-            sources,
-            sources,
+            sources, sources::beginImport,
             CaptureEnvironment.Limits.createDefault(directory),
             System::nanoTime,
             Deadline.createUnlimited());

@@ -103,9 +103,8 @@ public final class BatchComparison {
   }
 
   public Result compareRows() {
-    if (batch.replacesFragment(Schema.HEADER_INDEX) && !batch.isFullScan()) {
-      hasHiddenItems |=
-          invalidRows.removeRows(key -> key.isHeader() || (hidesItems && key.id() != null));
+    if (batch.replacesFragment(Schema.HEADER_INDEX)) {
+      hasHiddenItems |= invalidRows.removeRows(RowKey::isHeader);
     }
     invalidRows.removeRows(key -> batch.replacesFragment(key.fragmentIndex()));
     while (rows.hasNext() && rows.peek().getKey().id() == null) {

@@ -1,5 +1,6 @@
 package io.docfed.capture.mirror;
 
+import io.docfed.model.ErrorCode;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.capture.CaptureEnvironment;
@@ -52,6 +53,9 @@ public final class LoadWriter implements ChangeSink {
 
   @Override
   public void addChange(DocumentId id, RowChange change, long checkedSnapshot) {
+    if (change.before() != null) {
+      throw new DocfedException(ErrorCode.VERSION_CONFLICT, "another node has loaded " + environment.source());
+    }
     if (!id.equals(currentId)) {
       finishDocument();
       firstId = firstId == null ? id : firstId;
@@ -87,7 +91,7 @@ public final class LoadWriter implements ChangeSink {
   }
 
   private ShardLoad beginLoad(Shard shard) {
-    ShardImport part = environment.writer().beginImport(shard, importId, environment.lifetime());
+    ShardImport part = environment.importTarget().beginImport(shard, importId, environment.lifetime());
     BulkLoad load = part.beginLoad();
     return new ShardLoad(
         part,

@@ -1,0 +1,315 @@
+package io.docfed.capture;
+
+import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
+import io.docfed.capture.batch.Batch;
+import io.docfed.commitlog.capture.CaptureChunk;
+import io.docfed.commitlog.capture.CaptureLog;
+import io.docfed.commitlog.capture.CaptureRequest;
+import io.docfed.commitlog.capture.CaptureState;
+import io.docfed.commitlog.capture.CaptureStatus;
+import java.util.stream.Collectors;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.source.capture.ContinuityException;
+import io.docfed.model.Deadline;
+import io.docfed.commitlog.Decision;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.config.FederationLoader;
+import io.docfed.commitlog.client.InMemoryCommitLogs;
+import java.util.stream.IntStream;
+import io.docfed.commitlog.capture.InvalidRow;
+import java.util.LinkedHashMap;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import io.docfed.commitlog.capture.MirrorCondition;
+import io.docfed.commitlog.capture.MirrorHead;
+import java.nio.file.Path;
+import java.util.Random;
+import io.docfed.model.value.Row;
+import io.docfed.model.change.RowKey;
+import java.util.Set;
+import java.util.SortedMap;
+import io.docfed.model.catalog.Source;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * Runs the real sessions, leases and log state machine for two partitions and an item source, with
+ * two competing nodes each. During any call of one node, owners commit, other nodes take steps, and
+ * the call may fail. Requests to the log are lost, repeated and delayed.
+ */
+final class CaptureSimulation implements CaptureLog {
+  /** A safeguard that a run lacks, to show that the checks notice. */
+  enum Defect {
+    NONE,
+    SKIPS_BARRIER,
+    TRUSTS_POSITION,
+    IGNORES_SEQUENCE,
+    IGNORES_OTHER_PARTITIONS
+  }
+
+  private static final Deadline NO_DEADLINE = Deadline.createUnlimited();
+  private static final Federation FEDERATION =
+      FederationLoader.parse(
+          """
+          document: orders
+          identity: {order_id: BIGINT}
+          fields: {region: VARCHAR, remark: VARCHAR, total: BIGINT}
+          collections:
+            tags: {number: INTEGER, weight: BIGINT, text: VARCHAR}
+            lines: {number: INTEGER, quantity: BIGINT, text: VARCHAR}
+          templates:
+            live: {mode: live, store: {type: simulated}}
+          sources:
+            north: {template: live, view: "SELECT order_id, region, remark, total, tags FROM orders WHERE region = 'north'"}
+            south: {template: live, view: "SELECT order_id, region, remark, total, tags FROM orders WHERE region = 'south'"}
+            stock: {template: live, view: "SELECT order_id, lines FROM orders", shards: 2}
+          """);
+
+  private final Random random;
+  private final Defect defect;
+  private final CommitLog log = InMemoryCommitLogs.create(FEDERATION);
+  private final SimulatedMirrors mirrors = new SimulatedMirrors(FEDERATION, log, this::interruptCall);
+  private final Map<Source, SimulatedDatabase> databases = new LinkedHashMap<>();
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Runnable> delayedRequests = new ArrayList<>();
+  private boolean injectsFaults = true;
+  private long nanos;
+
+  /** A node's part of {@link CaptureService}, with random timeouts. */
+  private final class Node {
+    final CaptureEnvironment environment;
+    CaptureSession session;
+    String resynchronizationReason;
+    boolean isRunning;
+
+    Node(CaptureEnvironment environment) {
+      this.environment = environment;
+    }
+
+    void runStep() {
+      isRunning = true;
+      try {
+        if (session == null) {
+          CaptureLease lease = CaptureLease.acquire(environment, readState(environment.source()), CaptureStatus.INITIAL);
+          session = new CaptureSession(environment, lease, resynchronizationReason);
+        }
+        session.runStep();
+        resynchronizationReason = session.isPositionLogged() ? null : resynchronizationReason;
+      } catch (ContinuityException e) {
+        resynchronizationReason = e.getMessage();
+        stopSession();
+      } catch (DocfedException _) {
+        stopSession();
+      } finally {
+        isRunning = false;
+      }
+    }
+
+    void stopSession() {
+      if (session != null) {
+        session.close();
+        session = null;
+      }
+    }
+  }
+
+  CaptureSimulation(long seed, Defect defect, Path directory) {
+    this.defect = defect;
+    random = new Random(seed);
+    CommitLog faultyLog =
+        Reflection.newProxy(
+            CommitLog.class, (_, method, arguments) -> method.getName().equals("getCaptureLog") ? this : method.invoke(log, arguments));
+    CaptureEnvironment.Limits limits = new CaptureEnvironment.Limits(new Batch.Settings(directory, 6000), 4000, 400, 150, 3);
+    for (Source source : FEDERATION.getSources()) {
+      SimulatedDatabase database = new SimulatedDatabase(source, random, this::interruptCall, defect);
+      databases.put(source, database);
+      IntStream.range(0, random.nextInt(10)).forEach(_ -> database.commitRandomTransaction());
+      for (int i = 0; i < 2; i++) {
+        nodes.add(new Node(new CaptureEnvironment(FEDERATION, source, database, faultyLog, mirrors, mirrors, limits, () -> nanos, NO_DEADLINE)));
+      }
+    }
+  }
+
+  /** Throws an AssertionError if an invariant is violated, and returns the count of bulk captures. */
+  int run() {
+    try {
+      for (int step = 0; step < 400; step++) {
+        runRandomNode();
+        injectFault();
+      }
+      injectsFaults = false;
+      delayedRequests.clear();
+      for (int step = 0; step < 600; step++) {
+        nanos += TimeUnit.MILLISECONDS.toNanos(100);
+        nodes.get(step % 3 * 2).runStep();
+      }
+      databases.keySet().forEach(this::checkConverged);
+      return mirrors.getBulkCaptureCount();
+    } finally {
+      nodes.forEach(Node::stopSession);
+    }
+  }
+
+  /** The second node of a source rarely takes the lease, and then the first does not know. */
+  private void runRandomNode() {
+    nanos += TimeUnit.MILLISECONDS.toNanos(random.nextInt(60));
+    int index = random.nextInt(nodes.size());
+    Node node = nodes.get(index);
+    boolean isRivalIdle = nodes.get(index ^ 1).session == null;
+    if (!node.isRunning && (node.session != null || isRivalIdle || random.nextInt(40) == 0)) {
+      node.runStep();
+    }
+  }
+
+  private SimulatedDatabase drawDatabase() {
+    return databases.get(FEDERATION.getSources().get(random.nextInt(databases.size())));
+  }
+
+  private void injectFault() {
+    switch (random.nextInt(250)) {
+      case 0 -> drawDatabase().dropSlots();
+      case 1 -> drawDatabase().restoreBackup();
+      case 2 -> drawDatabase().rewriteRows();
+      case 3, 4 -> nodes.get(random.nextInt(nodes.size())).stopSession();
+      default -> {}
+    }
+    if (!delayedRequests.isEmpty() && random.nextInt(3) == 0) {
+      delayedRequests.remove(random.nextInt(delayedRequests.size())).run();
+    }
+  }
+
+  private void interruptCall() {
+    if (!injectsFaults) {
+      return;
+    }
+    if (random.nextInt(2) == 0) {
+      drawDatabase().commitRandomTransaction();
+    }
+    if (random.nextInt(5) == 0) {
+      runRandomNode();
+    }
+    if (random.nextInt(200) == 0) {
+      throw DocfedException.createSourceUnreachable(List.of("any"), "an injected failure");
+    }
+  }
+
+  private Decision sendRequest(Supplier<Decision> request) {
+    interruptCall();
+    int choice = injectsFaults ? random.nextInt(100) : -1;
+    if (choice >= 0 && choice < 10) {
+      delayedRequests.add(request::get);
+    }
+    Decision decision = choice == 0 ? null : request.get();
+    if (choice == 0 || choice == 1) {
+      throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "the outcome is unknown");
+    }
+    return choice == 2 ? request.get() : decision;
+  }
+
+  @Override
+  public Decision commitCapture(CaptureRequest request, Deadline deadline) {
+    return sendRequest(
+        () -> {
+          Decision decision = log.getCaptureLog().commitCapture(applyDefect(request), deadline);
+          if (injectsFaults || request.change() != null) {
+            checkMirror(FEDERATION.findSource(request.sourceName()));
+          }
+          return decision;
+        });
+  }
+
+  private CaptureRequest applyDefect(CaptureRequest request) {
+    CaptureRequest.Change change = request.change();
+    return new CaptureRequest(
+        request.sourceName(),
+        defect == Defect.IGNORES_SEQUENCE ? readState(FEDERATION.findSource(request.sourceName())).sequence() : request.sequence(),
+        request.requestId(),
+        request.holderId(),
+        request.definitionVersion(),
+        request.checkpoint(),
+        request.status(),
+        request.freshAsOf(),
+        defect == Defect.IGNORES_OTHER_PARTITIONS && change != null
+            ? new CaptureRequest.Change(change.body(), CaptureRequest.UNCHECKED, change.condition())
+            : change);
+  }
+
+  @Override
+  public Decision uploadChunk(CaptureChunk chunk, Deadline deadline) {
+    return sendRequest(() -> log.getCaptureLog().uploadChunk(chunk, deadline));
+  }
+
+  @Override
+  public Map<String, CaptureState> readStates(Deadline deadline) {
+    return log.getCaptureLog().readStates(deadline);
+  }
+
+  @Override
+  public Map<String, MirrorHead> readHeads(long snapshot, Deadline deadline) {
+    return log.getCaptureLog().readHeads(snapshot, deadline);
+  }
+
+  @Override
+  public MirrorCondition readCondition(String sourceName, MirrorHead head, Deadline deadline) {
+    return log.getCaptureLog().readCondition(sourceName, head, deadline);
+  }
+
+  private CaptureState readState(Source source) {
+    return readStates(NO_DEADLINE).getOrDefault(source.name(), CaptureState.INITIAL);
+  }
+
+  private MirrorCondition readCondition(Source source) {
+    return readCondition(source.name(), readState(source).head(), NO_DEADLINE);
+  }
+
+  /** L1, L4 and L6: the mirror and its invalid rows are the database after the logged position. */
+  private void checkMirror(Source source) {
+    byte[] position = Checkpoint.decode(readState(source).checkpoint()).position();
+    if (position.length > 0) {
+      assertThat(databases.get(source).retainsChangesAfter(position)).as("the slot of %s is not ahead of the log", source).isTrue();
+      checkRows(source, databases.get(source).findTransaction(position).rows());
+    }
+    List<RowKey> headers =
+        databases.keySet().stream()
+            .filter(partition -> partition.views().size() > 1 && readCondition(partition).isAvailable())
+            .flatMap(partition -> mirrors.readRows(partition).keySet().stream().filter(RowKey::isHeader))
+            .toList();
+    assertThat(headers).as("the headers of the available partitions").doesNotHaveDuplicates();
+  }
+
+  private void checkRows(Source source, SortedMap<RowKey, Row> ownerRows) {
+    List<InvalidRow> invalidRows = readCondition(source).invalidRows();
+    Set<RowKey> sharedKeys = invalidRows.stream().filter(InvalidRow::hasSharedId).map(InvalidRow::key).collect(Collectors.toSet());
+    SortedMap<RowKey, Row> expectedRows = new TreeMap<>();
+    List<RowKey> expectedInvalidKeys = new ArrayList<>();
+    ownerRows.forEach(
+        (key, row) -> {
+          boolean isSelected =
+              key.isHeader() ? row.get(1).equals(source.name()) : source.views().size() == 1 || expectedRows.containsKey(RowKey.ofHeader(key.id()));
+          if (isSelected && (SimulatedDatabase.isInvalid(key, row) || sharedKeys.contains(key))) {
+            expectedInvalidKeys.add(key);
+          } else if (isSelected) {
+            expectedRows.put(key, row);
+          }
+        });
+    assertThat(mirrors.readRows(source)).as("the mirror of %s", source).isEqualTo(expectedRows);
+    assertThat(Lists.transform(invalidRows, InvalidRow::key)).as("the invalid rows of %s", source).isEqualTo(expectedInvalidKeys);
+  }
+
+  private void checkConverged(Source source) {
+    MirrorCondition condition = readCondition(source);
+    assertThat(condition.isAvailable()).as("%s is available", source).isTrue();
+    checkRows(source, databases.get(source).getRows());
+    for (InvalidRow row : condition.invalidRows()) {
+      assertThat(!row.hasSharedId() || databases.keySet().stream().anyMatch(other -> mirrors.readRows(other).containsKey(row.key())))
+          .as("another partition holds the withheld %s", row.key())
+          .isTrue();
+    }
+  }
+}

@@ -1,0 +1,302 @@
+package io.docfed.capture;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.nio.ByteBuffer;
+import io.docfed.source.capture.CapturedRow;
+import io.docfed.source.capture.ChangeEvent;
+import io.docfed.source.capture.ChangeStream;
+import io.docfed.source.capture.ContinuityException;
+import io.docfed.model.Deadline;
+import java.util.Deque;
+import io.docfed.model.DocfedException;
+import io.docfed.model.id.DocumentId;
+import java.time.Duration;
+import java.util.HashMap;
+import io.docfed.model.id.IdList;
+import java.util.List;
+import java.util.Map;
+import io.docfed.source.capture.OwnerDatabase;
+import java.util.Random;
+import io.docfed.model.value.Row;
+import io.docfed.model.change.RowKey;
+import java.util.Set;
+import java.util.SortedMap;
+import io.docfed.model.catalog.Source;
+import java.util.TreeMap;
+
+/**
+ * An owner's database on the heap, with a change log and slots. Field 2 of each fragment behaves
+ * like a TOAST column, and a negative value in field 3 or 1 is invalid.
+ */
+final class SimulatedDatabase implements OwnerDatabase {
+  static final int TOAST_INDEX = 2;
+
+  /** A committed transaction, and all rows after it. */
+  record Transaction(int index, List<ChangeEvent> events, SortedMap<RowKey, Row> rows) {}
+
+  private final Source source;
+  private final Random random;
+  private final Runnable callHook;
+  private final CaptureSimulation.Defect defect;
+
+  /** Every transaction ever, by its id. A restore removes some from the change log only. */
+  private final List<Transaction> transactionsById = new ArrayList<>();
+
+  private final List<Integer> changeLog = new ArrayList<>();
+  private final Map<Integer, Integer> acknowledgedIndexesBySlot = new HashMap<>();
+  private SortedMap<RowKey, Row> rows = new TreeMap<>();
+  private int catalogVersion;
+  private int restartCount;
+  private int slotCount;
+
+  /** The hook runs in each call of a stream, and may commit transactions or throw. */
+  SimulatedDatabase(Source source, Random random, Runnable callHook, CaptureSimulation.Defect defect) {
+    this.source = source;
+    this.random = random;
+    this.callHook = callHook;
+    this.defect = defect;
+  }
+
+  SortedMap<RowKey, Row> getRows() {
+    return rows;
+  }
+
+  Transaction findTransaction(byte[] position) {
+    return transactionsById.get(ByteBuffer.wrap(position).getInt(8));
+  }
+
+  /** Returns whether the position's slot, if it exists, can still deliver what follows it. */
+  boolean retainsChangesAfter(byte[] position) {
+    return acknowledgedIndexesBySlot.getOrDefault(ByteBuffer.wrap(position).getInt(0), 0) <= findTransaction(position).index();
+  }
+
+  static int getInvalidIndex(RowKey key) {
+    return key.isHeader() ? 3 : 1;
+  }
+
+  static boolean isInvalid(RowKey key, Row row) {
+    return (Long) row.get(getInvalidIndex(key)) < 0;
+  }
+
+  void commitRandomTransaction() {
+    List<ChangeEvent> events = new ArrayList<>();
+    rows = new TreeMap<>(rows);
+    for (int remaining = random.nextInt(20) == 0 ? 40 : random.nextInt(1, 5); remaining > 0; remaining--) {
+      changeRandomRow(events);
+    }
+    append(events);
+  }
+
+  private void changeRandomRow(List<ChangeEvent> events) {
+    int fragmentIndex = source.views().get(random.nextInt(source.views().size())).fragment().index();
+    RowKey key = drawKey(fragmentIndex);
+    Row before = rows.get(key);
+    int choice = random.nextInt(400);
+    if (choice == 0) {
+      rows.keySet().removeIf(other -> other.fragmentIndex() == fragmentIndex);
+      events.add(new ChangeEvent.Truncate(fragmentIndex));
+    } else if (before == null) {
+      // Most items get a header, so that some runs have no hidden item for long.
+      if (key.isHeader() || choice < 10 || source.views().size() == 1 || rows.containsKey(RowKey.ofHeader(key.id()))) {
+        upsertRow(key, drawRow(key), Set.of(), events);
+      }
+    } else if (choice < 80) {
+      List<RowKey> deletedKeys =
+          choice < 70 && key.isHeader() ? rows.keySet().stream().filter(other -> other.id().equals(key.id())).toList() : List.of(key);
+      deletedKeys.forEach(deleted -> deleteRow(deleted, events));
+    } else {
+      RowKey newKey = choice < 130 ? drawKey(fragmentIndex) : key;
+      if (!newKey.equals(key) && !rows.containsKey(newKey)) {
+        deleteRow(key, events);
+        deleteRow(newKey, events);
+      } else {
+        newKey = key;
+      }
+      boolean keepsToast = random.nextBoolean();
+      Row after = keepsToast ? drawRow(newKey).with(TOAST_INDEX, before.get(TOAST_INDEX)) : drawRow(newKey);
+      upsertRow(newKey, after, keepsToast ? Set.of(TOAST_INDEX) : Set.of(), events);
+    }
+  }
+
+  private void deleteRow(RowKey key, List<ChangeEvent> events) {
+    rows.remove(key);
+    events.add(new ChangeEvent.Delete(key));
+  }
+
+  private void upsertRow(RowKey key, Row row, Set<Integer> omittedFields, List<ChangeEvent> events) {
+    rows.put(key, row);
+    events.add(new ChangeEvent.Upsert(key, captureRow(key, row, omittedFields)));
+  }
+
+  private RowKey drawKey(int fragmentIndex) {
+    // The ids lie in the stripes of two shards.
+    DocumentId id = DocumentId.of(random.nextInt(8) * 128L);
+    return RowKey.of(id, fragmentIndex, fragmentIndex == 0 ? null : (Object) (long) random.nextInt(7));
+  }
+
+  private Row drawRow(RowKey key) {
+    long number = random.nextInt(25) == 0 ? -1 : random.nextInt(1000);
+    String text = "text " + random.nextInt(1000);
+    return key.isHeader()
+        ? Row.of(null, random.nextInt(12) == 0 ? "elsewhere" : source.name(), text, number)
+        : Row.of(key.itemKey(), number, text);
+  }
+
+  private static CapturedRow captureRow(RowKey key, Row row, Set<Integer> omittedFields) {
+    Row values = omittedFields.isEmpty() ? row : row.with(TOAST_INDEX, null);
+    return isInvalid(key, row)
+        ? new CapturedRow(values.with(getInvalidIndex(key), null), omittedFields, Map.of(getInvalidIndex(key), "is negative"))
+        : new CapturedRow(values, omittedFields, Map.of());
+  }
+
+  private void append(List<ChangeEvent> events) {
+    changeLog.add(transactionsById.size());
+    transactionsById.add(new Transaction(changeLog.size() - 1, events, rows));
+  }
+
+  /** Changes rows without events, as DDL can. */
+  void rewriteRows() {
+    rows = new TreeMap<>(rows);
+    rows.replaceAll((_, row) -> row.with(TOAST_INDEX, "rewritten " + catalogVersion));
+    catalogVersion++;
+  }
+
+  void dropSlots() {
+    acknowledgedIndexesBySlot.clear();
+    restartCount++;
+  }
+
+  /** Loses the last transactions, and keeps the slots. */
+  void restoreBackup() {
+    if (changeLog.size() > 1) {
+      int size = Math.max(1, changeLog.size() - random.nextInt(10));
+      changeLog.subList(size, changeLog.size()).clear();
+      rows = transactionsById.get(changeLog.getLast()).rows();
+      acknowledgedIndexesBySlot.replaceAll((_, index) -> Math.min(index, size - 1));
+      restartCount++;
+    }
+  }
+
+  @Override
+  public ChangeStream createStream(long clusterId, Deadline lifetime) {
+    callHook.run();
+    acknowledgedIndexesBySlot.put(++slotCount, changeLog.size());
+    return new SlotStream(slotCount, changeLog.size());
+  }
+
+  @Override
+  public ChangeStream resumeStream(long clusterId, byte[] position, Deadline lifetime) {
+    callHook.run();
+    ByteBuffer fields = ByteBuffer.wrap(position);
+    int index = findTransaction(position).index();
+    boolean hasTransaction = index < changeLog.size() && changeLog.get(index) == fields.getInt(8);
+    if (acknowledgedIndexesBySlot.getOrDefault(fields.getInt(0), Integer.MAX_VALUE) > index
+        || fields.getInt(4) != catalogVersion
+        || (!hasTransaction && defect != CaptureSimulation.Defect.TRUSTS_POSITION)) {
+      throw new ContinuityException("the position is lost");
+    }
+    return new SlotStream(fields.getInt(0), Math.min(index + 1, changeLog.size()));
+  }
+
+  @Override
+  public List<String> checkPrerequisites(boolean scansValues) {
+    return List.of();
+  }
+
+  @Override
+  public List<String> releaseResources() {
+    throw new UnsupportedOperationException("the simulation releases no source");
+  }
+
+  private final class SlotStream implements ChangeStream {
+    private final int slot;
+    private final int openedCatalogVersion = catalogVersion;
+    private final int openedRestartCount = restartCount;
+    private final Deque<ChangeEvent> events = new ArrayDeque<>();
+    private int nextIndex;
+    private RowKey lastScannedKey;
+
+    SlotStream(int slot, int nextIndex) {
+      this.slot = slot;
+      this.nextIndex = nextIndex;
+    }
+
+    private void beginCall() {
+      callHook.run();
+      if (restartCount != openedRestartCount) {
+        throw DocfedException.createSourceUnreachable(List.of(source.name()), "the database has restarted");
+      }
+    }
+
+    @Override
+    public ChangeEvent pollEvent(Duration timeout) {
+      if (random.nextInt(40) == 0 || restartCount != openedRestartCount) {
+        beginCall();
+        return null;
+      }
+      if (events.isEmpty() && nextIndex < changeLog.size()) {
+        int id = changeLog.get(nextIndex++);
+        events.addAll(transactionsById.get(id).events());
+        events.add(new ChangeEvent.Commit(ByteBuffer.allocate(12).putInt(slot).putInt(openedCatalogVersion).putInt(id).array()));
+      }
+      return events.poll();
+    }
+
+    @Override
+    public void emitBarrier(String token) {
+      beginCall();
+      if (defect == CaptureSimulation.Defect.SKIPS_BARRIER) {
+        events.addFirst(new ChangeEvent.Barrier(token));
+      }
+      append(List.of(new ChangeEvent.Barrier(token)));
+    }
+
+    @Override
+    public void verifyContinuity() {
+      beginCall();
+      if (catalogVersion != openedCatalogVersion) {
+        throw new ContinuityException("the catalog has changed");
+      }
+    }
+
+    @Override
+    public void acknowledge(byte[] position) {
+      if (restartCount == openedRestartCount) {
+        acknowledgedIndexesBySlot.merge(slot, findTransaction(position).index(), Math::max);
+      }
+    }
+
+    @Override
+    public boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer) {
+      beginCall();
+      List<RowKey> keys = rows.keySet().stream().filter(key -> lastScannedKey == null || key.compareTo(lastScannedKey) > 0).limit(8).toList();
+      for (RowKey key : keys) {
+        consumer.accept(key, captureRow(key, rows.get(key), Set.of()));
+        lastScannedKey = key;
+      }
+      return !keys.isEmpty();
+    }
+
+    @Override
+    public void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer) {
+      beginCall();
+      rows.forEach(
+          (key, row) -> {
+            if (key.fragmentIndex() == fragmentIndex && ids.contains(key.id())) {
+              consumer.accept(key, captureRow(key, row, Set.of()));
+            }
+          });
+    }
+
+    @Override
+    public long checkRetainedBytes() {
+      beginCall();
+      return 0;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
