@@ -1,5 +1,6 @@
 package io.docfed.cli;
 
+import io.docfed.store.postgresql.LocalPostgres;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
@@ -55,8 +56,7 @@ final class DemoCommand implements Callable<Integer> {
 
   enum Stores {
     EMBEDDED,
-    POSTGRESQL,
-    MIXED;
+    POSTGRESQL, MIXED, LIVE;
 
     /**
      * The mixed federation assigns the ports to the stores round-robin, and has one authority on
@@ -101,7 +101,7 @@ final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--stores",
       paramLabel = "KIND",
-      description = "embedded (the default), postgresql or mixed.")
+      description = "embedded (the default), postgresql, mixed or live.")
   private Stores stores = Stores.EMBEDDED;
 
   @Override
@@ -122,8 +122,10 @@ final class DemoCommand implements Callable<Integer> {
       NodeConfig mediator = cluster.getConfig().getNodes(Topology.Role.MEDIATOR).getFirst();
       try (MediatorClient client =
           cluster.getConfig().createClient(mediator, cluster.getDirectory().readAdminToken())) {
-        // An earlier demo may have been killed before its import committed.
-        if (isNew || isEmpty(client)) {
+        if (databases.hasLiveSources()) {
+          startup.markLoaded();
+        } else if (isNew || isEmpty(client)) {
+          // An earlier demo may have been killed before its import committed.
           new ClusterImport(cluster).importGenerated(seed, dossierCount);
           startup.markLoaded();
         } else {
@@ -141,6 +143,12 @@ final class DemoCommand implements Callable<Integer> {
           System.getProperty("docfed.launcher", "docfed"),
           path,
           mediator.postgres());
+      if (databases.hasLiveSources()) {
+        LocalPostgres server = databases.getPostgres();
+        System.out.printf(
+            "Owners:   PGPASSWORD=$(cat %s) psql -h 127.0.0.1 -p %d -U %s demo_tariff%n",
+            server.getPasswordFile(), server.getPort(), LocalPostgres.USER);
+      }
       Thread.currentThread().join();
     }
     return 0;
@@ -154,10 +162,12 @@ final class DemoCommand implements Callable<Integer> {
       databases.restart();
       return previous.federationText();
     }
-    return databases.create(
-        Resources.toString(
-            Resources.getResource("examples/customs/federation.yaml"), StandardCharsets.UTF_8),
-        stores::chooseStore);
+    String federationText = Resources.toString(Resources.getResource("examples/customs/federation.yaml"), StandardCharsets.UTF_8);
+    if (stores != Stores.LIVE) {
+      return databases.create(federationText, stores::chooseStore);
+    }
+    System.err.println("Filling the owners' databases.");
+    return databases.createLive(federationText, CustomsDataSet.NAME, CustomsDataSet.createParameters(seed, dossierCount));
   }
 
   private static boolean isEmpty(MediatorClient client) throws IOException, InterruptedException {

@@ -13,7 +13,11 @@ public final class CustomsStores {
   private static final YAMLMapper MAPPER = new YAMLMapper();
 
   /** A store's type and its options. */
-  public record Assignment(String type, Map<String, Object> options) {}
+  public record Assignment(String type, Map<String, Object> options, boolean isLive) {
+    public Assignment(String type, Map<String, Object> options) {
+      this(type, options, false);
+    }
+  }
 
   private CustomsStores() {}
 
@@ -40,6 +44,9 @@ public final class CustomsStores {
                     .withObjectProperty("store")
                     .put("type", assignment.type())
                     .set("options", MAPPER.valueToTree(assignment.options()));
+                if (assignment.isLive()) {
+                  ((ObjectNode) source).put("mode", "live");
+                }
               }
             });
     return MAPPER.writeValueAsString(federation);

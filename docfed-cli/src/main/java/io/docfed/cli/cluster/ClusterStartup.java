@@ -67,6 +67,7 @@ public final class ClusterStartup implements AutoCloseable {
     startProcesses(nodes, attached);
     cluster.waitUntilReady(nodes, progress);
 
+    new ClusterLiveSources(cluster).waitUntilStreaming(progress);
     progress.finish(nodes.size() + " nodes ready");
   }
 

@@ -43,29 +43,13 @@ final class StatusCommand implements Callable<Integer> {
       for (NodeStatus status : cluster.fetchStatuses(cluster.getConfig().nodes())) {
         statuses.add(addExitReason(cluster, status));
       }
-      List<LiveSourceStatus> liveSources = fetchLiveSources(cluster);
+      List<LiveSourceStatus> liveSources = new ClusterLiveSources(cluster).fetchStatuses();
       System.out.println(
           json
               ? formatJson(cluster.getDirectory(), statuses, liveSources)
               : formatTable(statuses) + formatLiveSources(liveSources));
     }
     return 0;
-  }
-
-  /** Returns none while the commit log is unavailable, which the nodes' states show. */
-  private static List<LiveSourceStatus> fetchLiveSources(LocalCluster cluster) throws IOException {
-    ClusterConfig config = cluster.getConfig();
-    if (config.federation().listLiveSources().isEmpty()) {
-      return List.of();
-    }
-    try (CommitLog log =
-        CommitLogs.connectAsFollower(
-            config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
-      return LiveSourceStatus.readAll(
-          config.federation(), log, Deadline.after(Duration.ofSeconds(2)));
-    } catch (DocfedException _) {
-      return List.of();
-    }
   }
 
   private static String formatLiveSources(List<LiveSourceStatus> sources) {

@@ -1,5 +1,8 @@
 package io.docfed.cli.source;
 
+import java.sql.Connection;
+import io.docfed.model.load.DocumentGenerator;
+import io.docfed.model.schema.Schema;
 import com.google.common.collect.Maps;
 import io.docfed.benchmark.customs.CustomsStores;
 import io.docfed.model.catalog.Federation;
@@ -35,6 +38,14 @@ public final class DemoDatabases implements AutoCloseable {
   public static final String MONGODB = "mongodb";
 
   private static final String DATABASE_PREFIX = "demo_";
+
+  /** The file whose presence starts PostgreSQL with the settings of live sources. */
+  private static final String LIVE_MARKER = "live";
+
+  private static final List<String> POSTGRES_SETTINGS =
+      List.of("max_connections=500", "shared_buffers=512MB", "max_wal_size=4GB", "random_page_cost=1.1");
+  private static final List<String> LIVE_SETTINGS =
+      List.of("wal_level=logical", "max_slot_wal_keep_size=4GB", "max_replication_slots=100", "max_wal_senders=100");
 
   private final Path directory;
   private final int firstPort;
@@ -75,6 +86,40 @@ public final class DemoDatabases implements AutoCloseable {
                     Objects.requireNonNull(types.get(name))));
   }
 
+  /**
+   * Starts a new server, puts the generated documents into one database for each source, and
+   * returns the federation file with all sources live. A source needs one shard.
+   */
+  public String createLive(String federationText, String generatorName, Map<String, String> parameters)
+      throws IOException, InterruptedException {
+    Federation federation = FederationLoader.parse(federationText);
+    Schema schema = federation.getSchema();
+    DocumentGenerator generator = DocumentGenerator.getByName(generatorName);
+    if (Files.exists(directory)) {
+      DurableFiles.deleteDirectory(directory);
+    }
+    Files.createFile(Files.createDirectories(directory).resolve(LIVE_MARKER));
+    startServers(List.of(POSTGRESQL));
+    for (Shard shard : federation.getShards()) {
+      String name = nameDatabase(shard.source());
+      createDatabase(name);
+      try (Connection connection = getPostgres().connect(name)) {
+        OwnerTables.create(
+            schema,
+            shard.source(),
+            connection,
+            sink -> generator.generateShard(schema, shard, parameters, 1, generator.countDocuments(parameters), sink));
+      } catch (SQLException e) {
+        throw new IOException("cannot fill the database " + name + ": " + e.getMessage(), e);
+      }
+    }
+    return CustomsStores.assignStores(
+        federationText,
+        name ->
+            new CustomsStores.Assignment(
+                POSTGRESQL, getPostgres().getStoreOptions(nameDatabase(Objects.requireNonNull(federation.findSource(name)))), true));
+  }
+
   /** Starts the servers that {@link #create} left, on the same ports. */
   public void restart() throws IOException, InterruptedException {
     startServers(
@@ -90,10 +135,7 @@ public final class DemoDatabases implements AutoCloseable {
             ? new LocalPostgres(
                 directory.resolve(POSTGRESQL),
                 firstPort,
-                "max_connections=500",
-                "shared_buffers=512MB",
-                "max_wal_size=4GB",
-                "random_page_cost=1.1")
+                Stream.concat(POSTGRES_SETTINGS.stream(), LIVE_SETTINGS.stream().filter(_ -> hasLiveSources())).toArray(String[]::new))
             : null;
     mongo =
         types.contains(MONGODB) ? new LocalMongo(directory.resolve(MONGODB), firstPort + 1) : null;
@@ -103,6 +145,10 @@ public final class DemoDatabases implements AutoCloseable {
     if (mongo != null) {
       mongo.start();
     }
+  }
+
+  public boolean hasLiveSources() {
+    return Files.exists(directory.resolve(LIVE_MARKER));
   }
 
   private void createDatabase(String name) throws IOException {
