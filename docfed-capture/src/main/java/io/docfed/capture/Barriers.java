@@ -1,5 +1,7 @@
 package io.docfed.capture;
 
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.capture.LeaderTime;
 import io.docfed.source.capture.ChangeStream;
@@ -46,9 +48,20 @@ final class Barriers {
 
   private void emitBarrier() {
     lastEmissionNanos = environment.clock().getAsLong();
-    timesByNumber.put(
-        ++lastNumber, environment.log().readHead(environment.lifetime()).mirrors().time());
+    timesByNumber.put(++lastNumber, readLeaderTime());
     stream.emitBarrier(prefix + lastNumber);
+  }
+
+  /** An older time than the current one understates the freshness, which is safe. */
+  private LeaderTime readLeaderTime() {
+    try {
+      return environment.log().readHead(environment.lifetime()).mirrors().time();
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.COMMIT_LOG_UNAVAILABLE) {
+        throw e;
+      }
+      return environment.log().getKnownHead().mirrors().time();
+    }
   }
 
   boolean isAwaitingRequiredBarrier() {

@@ -20,21 +20,27 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One holder's chain of compare-and-sets on a source's state in the log. Once a request is rejected
- * or its outcome unknown, every later one fails. Thread-safe.
+ * One holder's chain of compare-and-sets on a source's state in the log. Once the lease is lost,
+ * every later request fails. Thread-safe.
  */
 final class CaptureLease {
   static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
+  /** A change whose outcome stays unknown after so many attempts ends the lease. */
+  private static final int MAX_ATTEMPTS = 3;
 
   private final CaptureEnvironment environment;
   private final long holderId = ThreadLocalRandom.current().nextLong();
   private final MirrorHead initialHead;
   private final long definitionVersion;
   private long sequence;
-  private Checkpoint checkpoint;
+  private volatile Checkpoint checkpoint;
   private LeaderTime freshAsOf;
   private long lastRequestNanos;
-  private boolean isLost;
+  private volatile boolean isLost;
+
+  /** A request without a change whose outcome is unknown. It is repeated before the next one. */
+  private @Nullable CaptureRequest undecidedRequest;
   private volatile CaptureStatus status;
 
   private CaptureLease(CaptureEnvironment environment, CaptureState state, CaptureStatus status) {
@@ -62,7 +68,7 @@ final class CaptureLease {
         .readCondition(environment.source().name(), initialHead, environment.lifetime());
   }
 
-  synchronized Checkpoint getCheckpoint() {
+  Checkpoint getCheckpoint() {
     return checkpoint;
   }
 
@@ -82,13 +88,13 @@ final class CaptureLease {
   }
 
   synchronized void renewIfDue() {
-    if (isLost
-        || environment.clock().getAsLong() - lastRequestNanos >= RENEWAL_INTERVAL.toNanos()) {
+    if (environment.clock().getAsLong() - lastRequestNanos >= RENEWAL_INTERVAL.toNanos()) {
       renew();
     }
   }
 
   synchronized void renew() {
+    repeatUndecidedRequest();
     commit(checkpoint, null, null);
   }
 
@@ -100,7 +106,7 @@ final class CaptureLease {
    */
   synchronized void commit(
       Checkpoint next, @Nullable LeaderTime newFreshAsOf, CaptureRequest.@Nullable Change change) {
-    checkDecision(isLost ? new Decision.Aborted(0) : new Decision.Accepted(0));
+    repeatUndecidedRequest();
     CaptureRequest request =
         new CaptureRequest(
             environment.source().name(),
@@ -112,18 +118,51 @@ final class CaptureLease {
             status,
             Objects.requireNonNullElse(newFreshAsOf, freshAsOf),
             change);
+    sendRequest(request);
+  }
+
+  private void repeatUndecidedRequest() {
+    checkHeld();
+    if (undecidedRequest != null) {
+      sendRequest(undecidedRequest);
+    }
+  }
+
+  private void sendRequest(CaptureRequest request) {
     lastRequestNanos = environment.clock().getAsLong();
-    isLost = true;
-    Decision decision =
-        environment.log().getCaptureLog().commitCapture(request, environment.lifetime());
+    undecidedRequest = request;
+    Decision decision = null;
+    for (int attempt = 1; decision == null; attempt++) {
+      try {
+        decision = environment.log().getCaptureLog().commitCapture(request, environment.lifetime());
+      } catch (DocfedException e) {
+        boolean isTransient = e.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE;
+        if (!isTransient || request.change() == null || attempt == MAX_ATTEMPTS) {
+          // The session cannot know what the mirror holds after an undecided change.
+          isLost = !isTransient || request.change() != null;
+          throw e;
+        }
+      }
+    }
+    undecidedRequest = null;
     isLost = decision instanceof Decision.Aborted;
     checkDecision(decision);
     sequence++;
-    checkpoint = next;
+    checkpoint = Checkpoint.decode(request.checkpoint());
     freshAsOf = request.freshAsOf();
   }
 
-  synchronized boolean isLost() {
+  void checkHeld() {
+    if (isLost) {
+      throw createLostError();
+    }
+  }
+
+  private DocfedException createLostError() {
+    return new DocfedException(ErrorCode.VERSION_CONFLICT, "the capture lease of " + environment.source() + " has ended");
+  }
+
+  boolean isLost() {
     return isLost;
   }
 
@@ -139,9 +178,7 @@ final class CaptureLease {
       throw new CaptureWriter.ConflictException();
     }
     if (decision instanceof Decision.Aborted) {
-      throw new DocfedException(
-          ErrorCode.VERSION_CONFLICT,
-          "the capture lease of " + environment.source() + " has ended");
+      throw createLostError();
     }
   }
 }

@@ -44,10 +44,12 @@ final class CaptureSession implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CaptureSession.class);
   private static final long COMMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_EVENTS_PER_STEP = 20_000;
   private static final int IDS_PER_REREAD = 1024;
+  private static final Set<ErrorCode> TRANSIENT_CODES =
+      Set.of(ErrorCode.SOURCE_UNREACHABLE, ErrorCode.COMMIT_LOG_UNAVAILABLE, ErrorCode.TIMEOUT, ErrorCode.OVERLOADED);
 
   private final CaptureEnvironment environment;
   private final CaptureLease lease;
@@ -120,6 +122,7 @@ final class CaptureSession implements AutoCloseable {
 
   /** Reads some rows or events, and commits the batch if that is due. */
   void runStep() {
+    lease.checkHeld();
     barriers.emitIfDue();
     if (getNanosUntil(nextStatusNanos) <= 0) {
       lease.setRetainedBytes(stream.checkRetainedBytes());
@@ -220,13 +223,9 @@ final class CaptureSession implements AutoCloseable {
     }
   }
 
-  /** Keeps the batch, which may hold a long scan, while a mirror's nodes are unreachable. */
+  /** Keeps the batch, which may hold a long scan, while a mirror's nodes or the log are unreachable. */
   private void postponeCommit(DocfedException failure) {
-    if (failure.getCode() != ErrorCode.SOURCE_UNREACHABLE
-        && failure.getCode() != ErrorCode.TIMEOUT) {
-      throw failure;
-    }
-    if (lease.isLost() || environment.lifetime().isExpired()) {
+    if (!TRANSIENT_CODES.contains(failure.getCode()) || lease.isLost() || environment.lifetime().isExpired()) {
       throw failure;
     }
     if (!lease.getStatus().detail().equals(failure.getMessage())) {

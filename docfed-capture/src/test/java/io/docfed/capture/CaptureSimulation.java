@@ -84,6 +84,7 @@ final class CaptureSimulation implements CaptureLog {
   /** A node's part of {@link CaptureService}, with random timeouts. */
   private final class Node {
     final CaptureEnvironment environment;
+    CaptureLease lease;
     CaptureSession session;
     String resynchronizationReason;
     boolean isRunning;
@@ -96,8 +97,11 @@ final class CaptureSimulation implements CaptureLog {
       isRunning = true;
       try {
         if (session == null) {
-          CaptureLease lease = CaptureLease.acquire(environment, readState(environment.source()), CaptureStatus.INITIAL);
+          lease = CaptureLease.acquire(environment, readState(environment.source()), CaptureStatus.INITIAL);
           session = new CaptureSession(environment, lease, resynchronizationReason);
+        }
+        if (injectsFaults && random.nextInt(10) == 0) {
+          renewLease();
         }
         session.runStep();
         resynchronizationReason = session.isPositionLogged() ? null : resynchronizationReason;
@@ -108,6 +112,14 @@ final class CaptureSimulation implements CaptureLog {
         stopSession();
       } finally {
         isRunning = false;
+      }
+    }
+
+    void renewLease() {
+      try {
+        lease.renew();
+      } catch (DocfedException _) {
+        // The service's renewal thread ignores a failure too.
       }
     }
 

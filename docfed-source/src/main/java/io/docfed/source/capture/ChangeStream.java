@@ -41,7 +41,7 @@ public interface ChangeStream extends AutoCloseable {
 
   /**
    * Verifies that the database still serves this stream, and returns the size of the change log
-   * that it retains for it. Called about once a second.
+   * that it retains for it. Called every two seconds.
    */
   long checkRetainedBytes();
 

@@ -53,12 +53,14 @@ public final class MappedDatabase {
     Properties properties = settings.endpoint().getProperties();
     properties.setProperty("binaryTransfer", "false");
     properties.setProperty("socketTimeout", String.valueOf(socketTimeout.toSeconds()));
-    return connect(
-        properties,
-        Sql.of(
-                "{}; SET lock_timeout = '1s'; SET synchronous_commit = local",
-                Database.formatSessionSettings(settings))
-            .text());
+    return connect(properties, "SET lock_timeout = '1s'; SET synchronous_commit = local");
+  }
+
+  /** Opens a connection as cheaply as possible, for a query that no setting affects. */
+  public Connection connectWithoutSettings(Duration socketTimeout) throws SQLException {
+    Properties properties = settings.endpoint().getProperties();
+    properties.setProperty("socketTimeout", String.valueOf(socketTimeout.toSeconds()));
+    return DriverManager.getConnection(settings.endpoint().getDriverUrl(), properties);
   }
 
   /** Opens a connection for logical replication. */
@@ -71,14 +73,14 @@ public final class MappedDatabase {
   }
 
   private Connection connect(Properties properties, String initializationSql) throws SQLException {
-    Connection connection = DriverManager.getConnection(settings.endpoint().url(), properties);
+    Connection connection = DriverManager.getConnection(settings.endpoint().getDriverUrl(), properties);
     try (Statement statement = connection.createStatement()) {
       int version = connection.getMetaData().getDatabaseMajorVersion();
       if (version < 14) {
         throw createError(
             "mode: live needs PostgreSQL 14 or later, but the server has version " + version);
       }
-      statement.execute(initializationSql + "; " + OUTPUT_SETTINGS);
+      statement.execute(String.join("; ", Database.formatSessionSettings(settings).text(), OUTPUT_SETTINGS, initializationSql));
       return connection;
     } catch (SQLException | RuntimeException e) {
       connection.close();

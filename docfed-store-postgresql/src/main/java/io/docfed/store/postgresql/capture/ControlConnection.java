@@ -11,11 +11,10 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ordinary connection beside a stream. It is replaced regularly, so that after a failover it
- * reaches the new primary even if the old one still answers. For one thread.
+ * The ordinary connection beside a stream. For one thread.
  */
 final class ControlConnection implements AutoCloseable {
-  private static final Duration MAX_AGE = Duration.ofSeconds(2);
+  
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
 
   /** Work in autocommit mode. */
@@ -27,7 +26,7 @@ final class ControlConnection implements AutoCloseable {
   private final Deadline lifetime;
   private final Runnable canceller = this::abort;
   private volatile @Nullable Connection connection;
-  private Deadline expiry = Deadline.after(Duration.ZERO);
+  
 
   ControlConnection(MappedDatabase database, Deadline lifetime) {
     this.database = database;
@@ -43,12 +42,19 @@ final class ControlConnection implements AutoCloseable {
   <T> T call(Work<T> work) {
     lifetime.check();
     try {
-      if (expiry.isExpired()) {
-        close(connection);
+      if (connection == null) {
         connection = database.connect(SOCKET_TIMEOUT);
-        expiry = Deadline.after(MAX_AGE);
       }
       return work.run(requireNonNull(connection));
+    } catch (SQLException e) {
+      throw database.translateError(e);
+    }
+  }
+
+  /** Runs the work on a new connection, which reaches the server that the URL denotes by now. */
+  <T> T callOnNewConnection(Work<T> work) {
+    try (Connection probe = database.connectWithoutSettings(SOCKET_TIMEOUT)) {
+      return work.run(probe);
     } catch (SQLException e) {
       throw database.translateError(e);
     }

@@ -191,21 +191,18 @@ final class PostgresChangeStream implements ChangeStream {
     }
   }
 
+  /** After a failover, the deposed primary may still serve the open connections. */
   @Override
   public long checkRetainedBytes() {
     String slotName = start.position().slotName();
+    int processId = reader.getServerProcessId();
+    if (!control.callOnNewConnection(connection -> slots.hasReader(connection, slotName, processId))) {
+      throw control.getDatabase().createUnreachable("it no longer serves the slot " + slotName);
+    }
     return control.call(
         connection -> {
-          long byteCount =
-              slots
-                  .findRetainedBytes(connection, slotName, reader.getServerProcessId())
-                  .orElseThrow(
-                      () ->
-                          control
-                              .getDatabase()
-                              .createUnreachable("it no longer serves the slot " + slotName));
           slots.dropIdleSlots(connection, clusterId, slotName);
-          return byteCount;
+          return slots.readRetainedBytes(connection, slotName);
         });
   }
 
