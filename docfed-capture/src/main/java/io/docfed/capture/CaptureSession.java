@@ -59,8 +59,11 @@ final class CaptureSession implements AutoCloseable {
   private BatchComparison.State state;
   private Batch batch;
 
-  /** Whether the log has a position of this stream. Until then, nothing depends on its slot. */
+  /** Whether the log is known to have a position of this stream. */
   private boolean isPositionLogged;
+
+  /** Whether a request with a position of this stream has been sent, whatever its outcome. */
+  private boolean mayBePositionLogged;
 
   private boolean isScanning;
   private boolean isInTransaction;
@@ -183,8 +186,8 @@ final class CaptureSession implements AutoCloseable {
       }
       case ChangeEvent.Commit commit -> {
         position = commit.position();
-        if (!isPositionLogged) {
-          // Otherwise a long scan would lose its slot.
+        if (!isPositionLogged && !mayBePositionLogged) {
+          // Nothing depends on the slot yet, and a long scan would otherwise lose it.
           stream.acknowledge(position);
         }
       }
@@ -294,6 +297,7 @@ final class CaptureSession implements AutoCloseable {
                 result.checkedSnapshot(),
                 changesCondition ? condition : null);
     lease.setPhase(isAvailable ? CaptureStatus.Phase.STREAMING : CaptureStatus.Phase.LOADING, "");
+    mayBePositionLogged = true;
     lease.commit(createCheckpoint(next), freshAsOf, change);
     if (changesCondition) {
       logNewInvalidRows(condition);
