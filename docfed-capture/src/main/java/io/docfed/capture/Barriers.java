@@ -1,9 +1,9 @@
 package io.docfed.capture;
 
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.capture.LeaderTime;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.source.capture.ChangeStream;
 import java.time.Duration;
 import java.util.HexFormat;

@@ -1,6 +1,5 @@
 package io.docfed.capture;
 
-import io.docfed.source.client.ShardImport;
 import io.docfed.capture.batch.Batch;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
@@ -8,6 +7,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.source.capture.OwnerDatabase;
+import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
 import java.nio.file.Path;

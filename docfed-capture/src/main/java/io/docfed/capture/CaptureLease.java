@@ -41,6 +41,7 @@ final class CaptureLease {
 
   /** A request without a change whose outcome is unknown. It is repeated before the next one. */
   private @Nullable CaptureRequest undecidedRequest;
+
   private volatile CaptureStatus status;
 
   private CaptureLease(CaptureEnvironment environment, CaptureState state, CaptureStatus status) {
@@ -159,7 +160,8 @@ final class CaptureLease {
   }
 
   private DocfedException createLostError() {
-    return new DocfedException(ErrorCode.VERSION_CONFLICT, "the capture lease of " + environment.source() + " has ended");
+    return new DocfedException(
+        ErrorCode.VERSION_CONFLICT, "the capture lease of " + environment.source() + " has ended");
   }
 
   boolean isLost() {

@@ -39,7 +39,8 @@ public final class CaptureNode implements AutoCloseable {
             source,
             database,
             log,
-            sources, sources::beginImport,
+            sources,
+            sources::beginImport,
             CaptureEnvironment.Limits.createDefault(directory),
             System::nanoTime,
             Deadline.createUnlimited());

@@ -49,7 +49,11 @@ final class CaptureSession implements AutoCloseable {
   private static final int MAX_EVENTS_PER_STEP = 20_000;
   private static final int IDS_PER_REREAD = 1024;
   private static final Set<ErrorCode> TRANSIENT_CODES =
-      Set.of(ErrorCode.SOURCE_UNREACHABLE, ErrorCode.COMMIT_LOG_UNAVAILABLE, ErrorCode.TIMEOUT, ErrorCode.OVERLOADED);
+      Set.of(
+          ErrorCode.SOURCE_UNREACHABLE,
+          ErrorCode.COMMIT_LOG_UNAVAILABLE,
+          ErrorCode.TIMEOUT,
+          ErrorCode.OVERLOADED);
 
   private final CaptureEnvironment environment;
   private final CaptureLease lease;
@@ -226,9 +230,13 @@ final class CaptureSession implements AutoCloseable {
     }
   }
 
-  /** Keeps the batch, which may hold a long scan, while a mirror's nodes or the log are unreachable. */
+  /**
+   * Keeps the batch, which may hold a long scan, while a mirror's nodes or the log are unreachable.
+   */
   private void postponeCommit(DocfedException failure) {
-    if (!TRANSIENT_CODES.contains(failure.getCode()) || lease.isLost() || environment.lifetime().isExpired()) {
+    if (!TRANSIENT_CODES.contains(failure.getCode())
+        || lease.isLost()
+        || environment.lifetime().isExpired()) {
       throw failure;
     }
     if (!lease.getStatus().detail().equals(failure.getMessage())) {

@@ -1,42 +1,43 @@
 package io.docfed.capture;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
-import java.util.ArrayList;
 import io.docfed.capture.batch.Batch;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.capture.CaptureChunk;
 import io.docfed.commitlog.capture.CaptureLog;
 import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.CaptureStatus;
-import java.util.stream.Collectors;
-import io.docfed.commitlog.CommitLog;
-import io.docfed.source.capture.ContinuityException;
+import io.docfed.commitlog.capture.InvalidRow;
+import io.docfed.commitlog.capture.MirrorCondition;
+import io.docfed.commitlog.capture.MirrorHead;
+import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
-import io.docfed.commitlog.Decision;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.RowKey;
 import io.docfed.model.config.FederationLoader;
-import io.docfed.commitlog.client.InMemoryCommitLogs;
-import java.util.stream.IntStream;
-import io.docfed.commitlog.capture.InvalidRow;
+import io.docfed.model.value.Row;
+import io.docfed.source.capture.ContinuityException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
-import io.docfed.commitlog.capture.MirrorCondition;
-import io.docfed.commitlog.capture.MirrorHead;
-import java.nio.file.Path;
 import java.util.Random;
-import io.docfed.model.value.Row;
-import io.docfed.model.change.RowKey;
 import java.util.Set;
 import java.util.SortedMap;
-import io.docfed.model.catalog.Source;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Runs the real sessions, leases and log state machine for two partitions and an item source, with
@@ -74,7 +75,8 @@ final class CaptureSimulation implements CaptureLog {
   private final Random random;
   private final Defect defect;
   private final CommitLog log = InMemoryCommitLogs.create(FEDERATION);
-  private final SimulatedMirrors mirrors = new SimulatedMirrors(FEDERATION, log, this::interruptCall);
+  private final SimulatedMirrors mirrors =
+      new SimulatedMirrors(FEDERATION, log, this::interruptCall);
   private final Map<Source, SimulatedDatabase> databases = new LinkedHashMap<>();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Runnable> delayedRequests = new ArrayList<>();
@@ -97,7 +99,9 @@ final class CaptureSimulation implements CaptureLog {
       isRunning = true;
       try {
         if (session == null) {
-          lease = CaptureLease.acquire(environment, readState(environment.source()), CaptureStatus.INITIAL);
+          lease =
+              CaptureLease.acquire(
+                  environment, readState(environment.source()), CaptureStatus.INITIAL);
           session = new CaptureSession(environment, lease, resynchronizationReason);
         }
         if (injectsFaults && random.nextInt(10) == 0) {
@@ -136,19 +140,36 @@ final class CaptureSimulation implements CaptureLog {
     random = new Random(seed);
     CommitLog faultyLog =
         Reflection.newProxy(
-            CommitLog.class, (_, method, arguments) -> method.getName().equals("getCaptureLog") ? this : method.invoke(log, arguments));
-    CaptureEnvironment.Limits limits = new CaptureEnvironment.Limits(new Batch.Settings(directory, 6000), 4000, 400, 150, 3);
+            CommitLog.class,
+            (_, method, arguments) ->
+                method.getName().equals("getCaptureLog") ? this : method.invoke(log, arguments));
+    CaptureEnvironment.Limits limits =
+        new CaptureEnvironment.Limits(new Batch.Settings(directory, 6000), 4000, 400, 150, 3);
     for (Source source : FEDERATION.getSources()) {
-      SimulatedDatabase database = new SimulatedDatabase(source, random, this::interruptCall, defect);
+      SimulatedDatabase database =
+          new SimulatedDatabase(source, random, this::interruptCall, defect);
       databases.put(source, database);
       IntStream.range(0, random.nextInt(10)).forEach(_ -> database.commitRandomTransaction());
       for (int i = 0; i < 2; i++) {
-        nodes.add(new Node(new CaptureEnvironment(FEDERATION, source, database, faultyLog, mirrors, mirrors, limits, () -> nanos, NO_DEADLINE)));
+        nodes.add(
+            new Node(
+                new CaptureEnvironment(
+                    FEDERATION,
+                    source,
+                    database,
+                    faultyLog,
+                    mirrors,
+                    mirrors,
+                    limits,
+                    () -> nanos,
+                    NO_DEADLINE)));
       }
     }
   }
 
-  /** Throws an AssertionError if an invariant is violated, and returns the count of bulk captures. */
+  /**
+   * Throws an AssertionError if an invariant is violated, and returns the count of bulk captures.
+   */
   int run() {
     try {
       for (int step = 0; step < 400; step++) {
@@ -240,7 +261,9 @@ final class CaptureSimulation implements CaptureLog {
     CaptureRequest.Change change = request.change();
     return new CaptureRequest(
         request.sourceName(),
-        defect == Defect.IGNORES_SEQUENCE ? readState(FEDERATION.findSource(request.sourceName())).sequence() : request.sequence(),
+        defect == Defect.IGNORES_SEQUENCE
+            ? readState(FEDERATION.findSource(request.sourceName())).sequence()
+            : request.sequence(),
         request.requestId(),
         request.holderId(),
         request.definitionVersion(),
@@ -284,26 +307,37 @@ final class CaptureSimulation implements CaptureLog {
   private void checkMirror(Source source) {
     byte[] position = Checkpoint.decode(readState(source).checkpoint()).position();
     if (position.length > 0) {
-      assertThat(databases.get(source).retainsChangesAfter(position)).as("the slot of %s is not ahead of the log", source).isTrue();
+      assertThat(databases.get(source).retainsChangesAfter(position))
+          .as("the slot of %s is not ahead of the log", source)
+          .isTrue();
       checkRows(source, databases.get(source).findTransaction(position).rows());
     }
     List<RowKey> headers =
         databases.keySet().stream()
-            .filter(partition -> partition.views().size() > 1 && readCondition(partition).isAvailable())
-            .flatMap(partition -> mirrors.readRows(partition).keySet().stream().filter(RowKey::isHeader))
+            .filter(
+                partition -> partition.views().size() > 1 && readCondition(partition).isAvailable())
+            .flatMap(
+                partition -> mirrors.readRows(partition).keySet().stream().filter(RowKey::isHeader))
             .toList();
     assertThat(headers).as("the headers of the available partitions").doesNotHaveDuplicates();
   }
 
   private void checkRows(Source source, SortedMap<RowKey, Row> ownerRows) {
     List<InvalidRow> invalidRows = readCondition(source).invalidRows();
-    Set<RowKey> sharedKeys = invalidRows.stream().filter(InvalidRow::hasSharedId).map(InvalidRow::key).collect(Collectors.toSet());
+    Set<RowKey> sharedKeys =
+        invalidRows.stream()
+            .filter(InvalidRow::hasSharedId)
+            .map(InvalidRow::key)
+            .collect(Collectors.toSet());
     SortedMap<RowKey, Row> expectedRows = new TreeMap<>();
     List<RowKey> expectedInvalidKeys = new ArrayList<>();
     ownerRows.forEach(
         (key, row) -> {
           boolean isSelected =
-              key.isHeader() ? row.get(1).equals(source.name()) : source.views().size() == 1 || expectedRows.containsKey(RowKey.ofHeader(key.id()));
+              key.isHeader()
+                  ? row.get(1).equals(source.name())
+                  : source.views().size() == 1
+                      || expectedRows.containsKey(RowKey.ofHeader(key.id()));
           if (isSelected && (SimulatedDatabase.isInvalid(key, row) || sharedKeys.contains(key))) {
             expectedInvalidKeys.add(key);
           } else if (isSelected) {
@@ -311,7 +345,9 @@ final class CaptureSimulation implements CaptureLog {
           }
         });
     assertThat(mirrors.readRows(source)).as("the mirror of %s", source).isEqualTo(expectedRows);
-    assertThat(Lists.transform(invalidRows, InvalidRow::key)).as("the invalid rows of %s", source).isEqualTo(expectedInvalidKeys);
+    assertThat(Lists.transform(invalidRows, InvalidRow::key))
+        .as("the invalid rows of %s", source)
+        .isEqualTo(expectedInvalidKeys);
   }
 
   private void checkConverged(Source source) {
@@ -319,7 +355,10 @@ final class CaptureSimulation implements CaptureLog {
     assertThat(condition.isAvailable()).as("%s is available", source).isTrue();
     checkRows(source, databases.get(source).getRows());
     for (InvalidRow row : condition.invalidRows()) {
-      assertThat(!row.hasSharedId() || databases.keySet().stream().anyMatch(other -> mirrors.readRows(other).containsKey(row.key())))
+      assertThat(
+              !row.hasSharedId()
+                  || databases.keySet().stream()
+                      .anyMatch(other -> mirrors.readRows(other).containsKey(row.key())))
           .as("another partition holds the withheld %s", row.key())
           .isTrue();
     }

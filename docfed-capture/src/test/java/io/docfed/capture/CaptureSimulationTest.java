@@ -1,13 +1,14 @@
 package io.docfed.capture;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CaptureSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("docfed.capture.seeds", 60);
@@ -16,8 +17,9 @@ class CaptureSimulationTest {
 
   @Test
   void mirrorsHoldAPrefixOfTheTransactionsAndConverge() {
-    
-    assertThat(IntStream.range(0, SEED_COUNT).parallel().map(this::runSeed).sum()).isGreaterThan(SEED_COUNT);
+
+    assertThat(IntStream.range(0, SEED_COUNT).parallel().map(this::runSeed).sum())
+        .isGreaterThan(SEED_COUNT);
   }
 
   /** Returns the count of bulk captures. */
@@ -32,7 +34,10 @@ class CaptureSimulationTest {
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void detectsAnInjectedDefect(CaptureSimulation.Defect defect) {
-    assertThatThrownBy(() -> IntStream.range(0, SEED_COUNT).forEach(seed -> new CaptureSimulation(seed, defect, directory).run()))
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, SEED_COUNT)
+                    .forEach(seed -> new CaptureSimulation(seed, defect, directory).run()))
         .isInstanceOf(AssertionError.class);
   }
 }

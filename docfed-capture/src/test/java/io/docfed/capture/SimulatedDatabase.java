@@ -1,30 +1,30 @@
 package io.docfed.capture;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.nio.ByteBuffer;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.RowKey;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.value.Row;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
-import io.docfed.model.Deadline;
-import java.util.Deque;
-import io.docfed.model.DocfedException;
-import io.docfed.model.id.DocumentId;
+import io.docfed.source.capture.OwnerDatabase;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import io.docfed.model.id.IdList;
 import java.util.List;
 import java.util.Map;
-import io.docfed.source.capture.OwnerDatabase;
 import java.util.Random;
-import io.docfed.model.value.Row;
-import io.docfed.model.change.RowKey;
 import java.util.Set;
 import java.util.SortedMap;
-import io.docfed.model.catalog.Source;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * An owner's database on the heap, with a change log and slots. Field 2 of each fragment behaves
@@ -52,7 +52,8 @@ final class SimulatedDatabase implements OwnerDatabase {
   private int slotCount;
 
   /** The hook runs in each call of a stream, and may commit transactions or throw. */
-  SimulatedDatabase(Source source, Random random, Runnable callHook, CaptureSimulation.Defect defect) {
+  SimulatedDatabase(
+      Source source, Random random, Runnable callHook, CaptureSimulation.Defect defect) {
     this.source = source;
     this.random = random;
     this.callHook = callHook;
@@ -69,7 +70,8 @@ final class SimulatedDatabase implements OwnerDatabase {
 
   /** Returns whether the position's slot, if it exists, can still deliver what follows it. */
   boolean retainsChangesAfter(byte[] position) {
-    return acknowledgedIndexesBySlot.getOrDefault(ByteBuffer.wrap(position).getInt(0), 0) <= findTransaction(position).index();
+    return acknowledgedIndexesBySlot.getOrDefault(ByteBuffer.wrap(position).getInt(0), 0)
+        <= findTransaction(position).index();
   }
 
   static int getInvalidIndex(RowKey key) {
@@ -83,14 +85,17 @@ final class SimulatedDatabase implements OwnerDatabase {
   void commitRandomTransaction() {
     List<ChangeEvent> events = new ArrayList<>();
     rows = new TreeMap<>(rows);
-    for (int remaining = random.nextInt(20) == 0 ? 40 : random.nextInt(1, 5); remaining > 0; remaining--) {
+    for (int remaining = random.nextInt(20) == 0 ? 40 : random.nextInt(1, 5);
+        remaining > 0;
+        remaining--) {
       changeRandomRow(events);
     }
     append(events);
   }
 
   private void changeRandomRow(List<ChangeEvent> events) {
-    int fragmentIndex = source.views().get(random.nextInt(source.views().size())).fragment().index();
+    int fragmentIndex =
+        source.views().get(random.nextInt(source.views().size())).fragment().index();
     RowKey key = drawKey(fragmentIndex);
     Row before = rows.get(key);
     int choice = random.nextInt(400);
@@ -99,12 +104,17 @@ final class SimulatedDatabase implements OwnerDatabase {
       events.add(new ChangeEvent.Truncate(fragmentIndex));
     } else if (before == null) {
       // Most items get a header, so that some runs have no hidden item for long.
-      if (key.isHeader() || choice < 10 || source.views().size() == 1 || rows.containsKey(RowKey.ofHeader(key.id()))) {
+      if (key.isHeader()
+          || choice < 10
+          || source.views().size() == 1
+          || rows.containsKey(RowKey.ofHeader(key.id()))) {
         upsertRow(key, drawRow(key), Set.of(), events);
       }
     } else if (choice < 80) {
       List<RowKey> deletedKeys =
-          choice < 70 && key.isHeader() ? rows.keySet().stream().filter(other -> other.id().equals(key.id())).toList() : List.of(key);
+          choice < 70 && key.isHeader()
+              ? rows.keySet().stream().filter(other -> other.id().equals(key.id())).toList()
+              : List.of(key);
       deletedKeys.forEach(deleted -> deleteRow(deleted, events));
     } else {
       RowKey newKey = choice < 130 ? drawKey(fragmentIndex) : key;
@@ -115,7 +125,8 @@ final class SimulatedDatabase implements OwnerDatabase {
         newKey = key;
       }
       boolean keepsToast = random.nextBoolean();
-      Row after = keepsToast ? drawRow(newKey).with(TOAST_INDEX, before.get(TOAST_INDEX)) : drawRow(newKey);
+      Row after =
+          keepsToast ? drawRow(newKey).with(TOAST_INDEX, before.get(TOAST_INDEX)) : drawRow(newKey);
       upsertRow(newKey, after, keepsToast ? Set.of(TOAST_INDEX) : Set.of(), events);
     }
   }
@@ -125,7 +136,8 @@ final class SimulatedDatabase implements OwnerDatabase {
     events.add(new ChangeEvent.Delete(key));
   }
 
-  private void upsertRow(RowKey key, Row row, Set<Integer> omittedFields, List<ChangeEvent> events) {
+  private void upsertRow(
+      RowKey key, Row row, Set<Integer> omittedFields, List<ChangeEvent> events) {
     rows.put(key, row);
     events.add(new ChangeEvent.Upsert(key, captureRow(key, row, omittedFields)));
   }
@@ -133,7 +145,8 @@ final class SimulatedDatabase implements OwnerDatabase {
   private RowKey drawKey(int fragmentIndex) {
     // The ids lie in the stripes of two shards.
     DocumentId id = DocumentId.of(random.nextInt(8) * 128L);
-    return RowKey.of(id, fragmentIndex, fragmentIndex == 0 ? null : (Object) (long) random.nextInt(7));
+    return RowKey.of(
+        id, fragmentIndex, fragmentIndex == 0 ? null : (Object) (long) random.nextInt(7));
   }
 
   private Row drawRow(RowKey key) {
@@ -147,7 +160,10 @@ final class SimulatedDatabase implements OwnerDatabase {
   private static CapturedRow captureRow(RowKey key, Row row, Set<Integer> omittedFields) {
     Row values = omittedFields.isEmpty() ? row : row.with(TOAST_INDEX, null);
     return isInvalid(key, row)
-        ? new CapturedRow(values.with(getInvalidIndex(key), null), omittedFields, Map.of(getInvalidIndex(key), "is negative"))
+        ? new CapturedRow(
+            values.with(getInvalidIndex(key), null),
+            omittedFields,
+            Map.of(getInvalidIndex(key), "is negative"))
         : new CapturedRow(values, omittedFields, Map.of());
   }
 
@@ -226,7 +242,8 @@ final class SimulatedDatabase implements OwnerDatabase {
     private void beginCall() {
       callHook.run();
       if (restartCount != openedRestartCount) {
-        throw DocfedException.createSourceUnreachable(List.of(source.name()), "the database has restarted");
+        throw DocfedException.createSourceUnreachable(
+            List.of(source.name()), "the database has restarted");
       }
     }
 
@@ -239,7 +256,13 @@ final class SimulatedDatabase implements OwnerDatabase {
       if (events.isEmpty() && nextIndex < changeLog.size()) {
         int id = changeLog.get(nextIndex++);
         events.addAll(transactionsById.get(id).events());
-        events.add(new ChangeEvent.Commit(ByteBuffer.allocate(12).putInt(slot).putInt(openedCatalogVersion).putInt(id).array()));
+        events.add(
+            new ChangeEvent.Commit(
+                ByteBuffer.allocate(12)
+                    .putInt(slot)
+                    .putInt(openedCatalogVersion)
+                    .putInt(id)
+                    .array()));
       }
       return events.poll();
     }
@@ -271,7 +294,11 @@ final class SimulatedDatabase implements OwnerDatabase {
     @Override
     public boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer) {
       beginCall();
-      List<RowKey> keys = rows.keySet().stream().filter(key -> lastScannedKey == null || key.compareTo(lastScannedKey) > 0).limit(8).toList();
+      List<RowKey> keys =
+          rows.keySet().stream()
+              .filter(key -> lastScannedKey == null || key.compareTo(lastScannedKey) > 0)
+              .limit(8)
+              .toList();
       for (RowKey key : keys) {
         consumer.accept(key, captureRow(key, rows.get(key), Set.of()));
         lastScannedKey = key;

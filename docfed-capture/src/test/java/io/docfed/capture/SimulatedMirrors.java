@@ -1,48 +1,46 @@
 package io.docfed.capture;
 
-import com.google.common.reflect.Reflection;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.ArrayListMultimap;
-import java.util.function.BiFunction;
-import io.docfed.source.store.BulkLoad;
-import io.docfed.commitlog.ChangePart;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.reflect.Reflection;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
-import java.util.concurrent.CompletableFuture;
-import io.docfed.model.Deadline;
-import io.docfed.model.value.Document;
-import io.docfed.model.change.DocumentChange;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.catalog.Federation;
-import io.docfed.model.subquery.FetchResult;
-import io.docfed.model.subquery.FindResult;
-import io.docfed.model.schema.Fragment;
-import java.util.HashMap;
-import io.docfed.model.id.IdList;
-import java.util.List;
-import com.google.common.collect.ListMultimap;
 import io.docfed.commitlog.LogPosition;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import io.docfed.model.value.Row;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.RowKey;
-import io.docfed.model.subquery.RowProjection;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
-import io.docfed.model.catalog.Shard;
-import io.docfed.commitlog.ShardChange;
-import io.docfed.source.client.ShardImport;
-import io.docfed.source.client.ShardWriter;
-import io.docfed.model.change.Snapshot;
-import java.util.SortedMap;
-import io.docfed.model.catalog.Source;
-import io.docfed.source.client.SourceClient;
 import io.docfed.model.subquery.Subquery;
-import java.util.TreeMap;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.docfed.source.client.ShardImport;
+import io.docfed.source.client.SourceClient;
+import io.docfed.source.store.BulkLoad;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** The nodes of all sources. They apply the log, and verify each before-image. */
 final class SimulatedMirrors implements SourceClient, CaptureEnvironment.ImportTarget {
@@ -95,7 +93,11 @@ final class SimulatedMirrors implements SourceClient, CaptureEnvironment.ImportT
       List<RowChange> inserts = new ArrayList<>();
       for (Fragment fragment : federation.getSchema().fragments()) {
         for (Row row : document.getRows(fragment)) {
-          inserts.add(new RowChange(fragment.index(), null, fragment.isHeader() ? row.with(Schema.VERSION_FIELD, load.getNumber()) : row));
+          inserts.add(
+              new RowChange(
+                  fragment.index(),
+                  null,
+                  fragment.isHeader() ? row.with(Schema.VERSION_FIELD, load.getNumber()) : row));
         }
       }
       applyChange(new ShardChange(shardName, new DocumentChange(document.id(), inserts)));
@@ -105,17 +107,27 @@ final class SimulatedMirrors implements SourceClient, CaptureEnvironment.ImportT
   private void applyChange(ShardChange change) {
     SortedMap<RowKey, Row> rows = rowsByShard.get(change.shardName());
     for (RowChange row : change.change().rows()) {
-      RowKey key = RowKey.of(change.change().id(), row.fragmentIndex(), row.fragmentIndex() == 0 ? null : row.getKey());
-      assertThat(row.after() == null ? rows.remove(key) : rows.put(key, row.after())).as("the before-image of %s", key).isEqualTo(row.before());
+      RowKey key =
+          RowKey.of(
+              change.change().id(),
+              row.fragmentIndex(),
+              row.fragmentIndex() == 0 ? null : row.getKey());
+      assertThat(row.after() == null ? rows.remove(key) : rows.put(key, row.after()))
+          .as("the before-image of %s", key)
+          .isEqualTo(row.before());
     }
   }
 
   @Override
   @SuppressWarnings("unchecked") // Each subquery type fixes its result type.
-  public <R> CompletableFuture<Response<R>> send(Shard shard, Subquery<R> subquery, CallOptions options) {
+  public <R> CompletableFuture<Response<R>> send(
+      Shard shard, Subquery<R> subquery, CallOptions options) {
     applyLog();
     SortedMap<RowKey, Row> rows = rowsByShard.get(shard.getName());
-    Object result = subquery instanceof Subquery.Fetch fetch ? fetchRows(rows, fetch) : findIds(rows, ((Subquery.Find) subquery).selection());
+    Object result =
+        subquery instanceof Subquery.Fetch fetch
+            ? fetchRows(rows, fetch)
+            : findIds(rows, ((Subquery.Find) subquery).selection());
     callHook.run();
     return CompletableFuture.completedFuture(new Response<>((R) result, 0));
   }
@@ -126,7 +138,10 @@ final class SimulatedMirrors implements SourceClient, CaptureEnvironment.ImportT
             rows.keySet().stream()
                 .filter(key -> key.isHeader() || selection.atoms().isEmpty())
                 .map(RowKey::id)
-                .filter(id -> selection.range().contains(id) && (selection.ids() == null || selection.ids().contains(id)))
+                .filter(
+                    id ->
+                        selection.range().contains(id)
+                            && (selection.ids() == null || selection.ids().contains(id)))
                 .toList()),
         List.of());
   }
@@ -143,7 +158,8 @@ final class SimulatedMirrors implements SourceClient, CaptureEnvironment.ImportT
                     key ->
                         key.id().equals(id)
                             && key.fragmentIndex() == projection.getFragment().index()
-                            && (fetch.afterKey() == null || Values.compare(key.itemKey(), fetch.afterKey()) > 0))
+                            && (fetch.afterKey() == null
+                                || Values.compare(key.itemKey(), fetch.afterKey()) > 0))
                 .values());
       }
     }
@@ -155,14 +171,16 @@ final class SimulatedMirrors implements SourceClient, CaptureEnvironment.ImportT
     BulkLoad load =
         createProxy(
             BulkLoad.class,
-            (method, arguments) -> method.equals("add") && documentsByLoad.put(importId + shard.getName(), (Document) arguments[0]));
-    Map<String, Object> resultsByMethod = Map.of("getReplicaCount", 2, "beginLoad", load, "finish", new byte[0]);
+            (method, arguments) ->
+                method.equals("add")
+                    && documentsByLoad.put(importId + shard.getName(), (Document) arguments[0]));
+    Map<String, Object> resultsByMethod =
+        Map.of("getReplicaCount", 2, "beginLoad", load, "finish", new byte[0]);
     return createProxy(ShardImport.class, (method, _) -> resultsByMethod.get(method));
   }
 
   private static <T> T createProxy(Class<T> type, BiFunction<String, Object[], Object> handler) {
-    return Reflection.newProxy(type, (_, method, arguments) -> handler.apply(method.getName(), arguments));
+    return Reflection.newProxy(
+        type, (_, method, arguments) -> handler.apply(method.getName(), arguments));
   }
-
-  
 }

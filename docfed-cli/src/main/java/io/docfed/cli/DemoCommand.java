@@ -1,6 +1,5 @@
 package io.docfed.cli;
 
-import io.docfed.store.postgresql.LocalPostgres;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
@@ -18,6 +17,7 @@ import io.docfed.cli.source.DemoDatabases;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoreConfig;
 import io.docfed.rpc.Topology;
+import io.docfed.store.postgresql.LocalPostgres;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -56,7 +56,9 @@ final class DemoCommand implements Callable<Integer> {
 
   enum Stores {
     EMBEDDED,
-    POSTGRESQL, MIXED, LIVE;
+    POSTGRESQL,
+    MIXED,
+    LIVE;
 
     /**
      * The mixed federation assigns the ports to the stores round-robin, and has one authority on
@@ -162,12 +164,15 @@ final class DemoCommand implements Callable<Integer> {
       databases.restart();
       return previous.federationText();
     }
-    String federationText = Resources.toString(Resources.getResource("examples/customs/federation.yaml"), StandardCharsets.UTF_8);
+    String federationText =
+        Resources.toString(
+            Resources.getResource("examples/customs/federation.yaml"), StandardCharsets.UTF_8);
     if (stores != Stores.LIVE) {
       return databases.create(federationText, stores::chooseStore);
     }
     System.err.println("Filling the owners' databases.");
-    return databases.createLive(federationText, CustomsDataSet.NAME, CustomsDataSet.createParameters(seed, dossierCount));
+    return databases.createLive(
+        federationText, CustomsDataSet.NAME, CustomsDataSet.createParameters(seed, dossierCount));
   }
 
   private static boolean isEmpty(MediatorClient client) throws IOException, InterruptedException {

@@ -1,12 +1,12 @@
 package io.docfed.capture.mirror;
 
-import io.docfed.model.ErrorCode;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.capture.CaptureEnvironment;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
@@ -54,7 +54,8 @@ public final class LoadWriter implements ChangeSink {
   @Override
   public void addChange(DocumentId id, RowChange change, long checkedSnapshot) {
     if (change.before() != null) {
-      throw new DocfedException(ErrorCode.VERSION_CONFLICT, "another node has loaded " + environment.source());
+      throw new DocfedException(
+          ErrorCode.VERSION_CONFLICT, "another node has loaded " + environment.source());
     }
     if (!id.equals(currentId)) {
       finishDocument();
@@ -91,7 +92,8 @@ public final class LoadWriter implements ChangeSink {
   }
 
   private ShardLoad beginLoad(Shard shard) {
-    ShardImport part = environment.importTarget().beginImport(shard, importId, environment.lifetime());
+    ShardImport part =
+        environment.importTarget().beginImport(shard, importId, environment.lifetime());
     BulkLoad load = part.beginLoad();
     return new ShardLoad(
         part,

@@ -1,15 +1,15 @@
 package io.docfed.cli.cluster;
 
+import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.mediator.live.LiveSourceStatus;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
-import io.docfed.mediator.live.LiveSourceStatus;
-import io.docfed.cli.io.Progress;
 
 /** The live sources of a running cluster, as its commit log reports them. */
 record ClusterLiveSources(LocalCluster cluster) {
@@ -25,7 +25,9 @@ record ClusterLiveSources(LocalCluster cluster) {
     if (config.federation().listLiveSources().isEmpty()) {
       return List.of();
     }
-    try (CommitLog log = CommitLogs.connectAsFollower(config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
+    try (CommitLog log =
+        CommitLogs.connectAsFollower(
+            config.federation(), config.getTopology(), cluster.getConnection().getTransport())) {
       return LiveSourceStatus.readAll(config.federation(), log, Deadline.after(READ_TIMEOUT));
     } catch (DocfedException _) {
       return List.of();
@@ -36,13 +38,18 @@ record ClusterLiveSources(LocalCluster cluster) {
   void waitUntilStreaming(Progress progress) throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(RECOVERY_TIMEOUT);
     while (true) {
-      List<LiveSourceStatus> pending = fetchStatuses().stream().filter(status -> !status.state().equals("streaming")).toList();
-      if (pending.stream().anyMatch(status -> status.state().equals("loading") && status.reason().isEmpty())) {
+      List<LiveSourceStatus> pending =
+          fetchStatuses().stream().filter(status -> !status.state().equals("streaming")).toList();
+      if (pending.stream()
+          .anyMatch(status -> status.state().equals("loading") && status.reason().isEmpty())) {
         deadline = Deadline.after(RECOVERY_TIMEOUT);
       }
       if (pending.isEmpty() || deadline.isExpired()) {
         pending.forEach(
-            status -> System.err.printf("warning: the live source %s is %s. %s%n", status.source(), status.state(), status.reason()));
+            status ->
+                System.err.printf(
+                    "warning: the live source %s is %s. %s%n",
+                    status.source(), status.state(), status.reason()));
         return;
       }
       progress.update(pending.size() + " live sources are not yet streaming");

@@ -1,8 +1,5 @@
 package io.docfed.cli.source;
 
-import java.sql.Connection;
-import io.docfed.model.load.DocumentGenerator;
-import io.docfed.model.schema.Schema;
 import com.google.common.collect.Maps;
 import io.docfed.benchmark.customs.CustomsStores;
 import io.docfed.model.catalog.Federation;
@@ -10,14 +7,17 @@ import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
+import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
 import io.docfed.storage.DurableFiles;
 import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.store.postgresql.PostgresStoreProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
@@ -43,9 +43,17 @@ public final class DemoDatabases implements AutoCloseable {
   private static final String LIVE_MARKER = "live";
 
   private static final List<String> POSTGRES_SETTINGS =
-      List.of("max_connections=500", "shared_buffers=512MB", "max_wal_size=4GB", "random_page_cost=1.1");
+      List.of(
+          "max_connections=500",
+          "shared_buffers=512MB",
+          "max_wal_size=4GB",
+          "random_page_cost=1.1");
   private static final List<String> LIVE_SETTINGS =
-      List.of("wal_level=logical", "max_slot_wal_keep_size=4GB", "max_replication_slots=100", "max_wal_senders=100");
+      List.of(
+          "wal_level=logical",
+          "max_slot_wal_keep_size=4GB",
+          "max_replication_slots=100",
+          "max_wal_senders=100");
 
   private final Path directory;
   private final int firstPort;
@@ -90,7 +98,8 @@ public final class DemoDatabases implements AutoCloseable {
    * Starts a new server, puts the generated documents into one database for each source, and
    * returns the federation file with all sources live. A source needs one shard.
    */
-  public String createLive(String federationText, String generatorName, Map<String, String> parameters)
+  public String createLive(
+      String federationText, String generatorName, Map<String, String> parameters)
       throws IOException, InterruptedException {
     Federation federation = FederationLoader.parse(federationText);
     Schema schema = federation.getSchema();
@@ -108,7 +117,9 @@ public final class DemoDatabases implements AutoCloseable {
             schema,
             shard.source(),
             connection,
-            sink -> generator.generateShard(schema, shard, parameters, 1, generator.countDocuments(parameters), sink));
+            sink ->
+                generator.generateShard(
+                    schema, shard, parameters, 1, generator.countDocuments(parameters), sink));
       } catch (SQLException e) {
         throw new IOException("cannot fill the database " + name + ": " + e.getMessage(), e);
       }
@@ -117,7 +128,11 @@ public final class DemoDatabases implements AutoCloseable {
         federationText,
         name ->
             new CustomsStores.Assignment(
-                POSTGRESQL, getPostgres().getStoreOptions(nameDatabase(Objects.requireNonNull(federation.findSource(name)))), true));
+                POSTGRESQL,
+                getPostgres()
+                    .getStoreOptions(
+                        nameDatabase(Objects.requireNonNull(federation.findSource(name)))),
+                true));
   }
 
   /** Starts the servers that {@link #create} left, on the same ports. */
@@ -135,7 +150,10 @@ public final class DemoDatabases implements AutoCloseable {
             ? new LocalPostgres(
                 directory.resolve(POSTGRESQL),
                 firstPort,
-                Stream.concat(POSTGRES_SETTINGS.stream(), LIVE_SETTINGS.stream().filter(_ -> hasLiveSources())).toArray(String[]::new))
+                Stream.concat(
+                        POSTGRES_SETTINGS.stream(),
+                        LIVE_SETTINGS.stream().filter(_ -> hasLiveSources()))
+                    .toArray(String[]::new))
             : null;
     mongo =
         types.contains(MONGODB) ? new LocalMongo(directory.resolve(MONGODB), firstPort + 1) : null;

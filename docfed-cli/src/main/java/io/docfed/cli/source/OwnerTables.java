@@ -1,29 +1,30 @@
 package io.docfed.cli.source;
 
-import java.io.StringReader;
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.cli.io.CommandException;
-import java.sql.Connection;
-import java.util.function.Consumer;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.DataType;
-import io.docfed.model.value.Document;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
-import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
+import io.docfed.store.postgresql.table.Sql;
 import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.time.LocalDateTime;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
-import io.docfed.model.value.Row;
-import java.sql.SQLException;
-import io.docfed.model.schema.Schema;
-import io.docfed.model.catalog.Source;
-import io.docfed.store.postgresql.table.Sql;
-import java.util.StringJoiner;
-import java.time.ZoneOffset;
-import static java.util.Objects.requireNonNull;
 
 /** Creates ordinary tables for a source's views, as its owner would have them, and fills them. */
 final class OwnerTables {
@@ -40,7 +41,8 @@ final class OwnerTables {
   }
 
   /** The generator passes the source's part of each document to its argument. */
-  static void create(Schema schema, Source source, Connection connection, Consumer<Consumer<Document>> generator)
+  static void create(
+      Schema schema, Source source, Connection connection, Consumer<Consumer<Document>> generator)
       throws SQLException {
     OwnerTables tables = new OwnerTables(schema, source, connection);
     for (FragmentView view : source.views()) {
@@ -65,12 +67,15 @@ final class OwnerTables {
   }
 
   private void createTable(FragmentView view) throws SQLException {
-    StringJoiner columns = new StringJoiner(", ").add(Sql.quoteName(schema.identityName()) + " " + schema.identityType());
+    StringJoiner columns =
+        new StringJoiner(", ")
+            .add(Sql.quoteName(schema.identityName()) + " " + schema.identityType());
     for (Field field : listFields(view)) {
       Object type = field.type().equals(DataType.TIMESTAMP) ? "timestamptz" : field.type();
       columns.add(Sql.quoteName(field.name()) + " " + type + (field.nullable() ? "" : " NOT NULL"));
     }
-    Sql.of("CREATE TABLE {} ({})", Sql.quoteName(view.fragment().name()), columns).execute(connection);
+    Sql.of("CREATE TABLE {} ({})", Sql.quoteName(view.fragment().name()), columns)
+        .execute(connection);
   }
 
   private void addDocument(Document document) {
@@ -79,7 +84,8 @@ final class OwnerTables {
           List<Field> fields = listFields(view);
           for (Row row : document.getRows(view.fragment())) {
             appendValue(lines, document.id().getStoredValue());
-            fields.forEach(field -> appendValue(lines.append(','), field.type().toSqlValue(row.get(field))));
+            fields.forEach(
+                field -> appendValue(lines.append(','), field.type().toSqlValue(row.get(field))));
             if (lines.append('\n').length() >= COPY_BYTES) {
               copyLines(view);
             }
@@ -103,9 +109,12 @@ final class OwnerTables {
       connection
           .unwrap(PGConnection.class)
           .getCopyAPI()
-          .copyIn("COPY " + Sql.quoteName(view.fragment().name()) + " FROM STDIN (FORMAT csv)", new StringReader(lines.toString()));
+          .copyIn(
+              "COPY " + Sql.quoteName(view.fragment().name()) + " FROM STDIN (FORMAT csv)",
+              new StringReader(lines.toString()));
     } catch (SQLException | IOException e) {
-      throw new CommandException("cannot fill the table " + view.fragment() + ": " + e.getMessage());
+      throw new CommandException(
+          "cannot fill the table " + view.fragment() + ": " + e.getMessage());
     }
     lines.setLength(0);
   }

@@ -69,7 +69,9 @@ final class ChangedDocuments {
     for (Revision revision = newest;
         revision != null && revision != lastSeen && revision.position > minPosition;
         revision = revision.previous) {
-      if (range.contains(revision.id) && (ids == null || ids.contains(revision.id))) {
+      if (revision.group != null) {
+        revision.group.forEachMember(revision, range, ids, added::add);
+      } else if (range.contains(revision.id) && (ids == null || ids.contains(revision.id))) {
         added.add(revision);
       }
     }

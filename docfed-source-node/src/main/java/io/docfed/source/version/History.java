@@ -1,10 +1,12 @@
 package io.docfed.source.version;
 
+import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.source.store.HeapBudget;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,22 +48,59 @@ final class History {
   private long residentBytes;
   private volatile @Nullable Revision newest;
   private volatile long oldestSnapshot;
-  private volatile int revisionCount;
+  private final AtomicInteger revisionCount = new AtomicInteger();
 
   History(StoreWriter store, boolean durable) {
     this.store = store;
     this.durable = durable;
     if (durable) {
       store.scanJournal(STATE_KEY, (_, value) -> readState(new ByteReader(value)));
-      store.scanJournal(
-          REVISION_PREFIX,
-          (_, value) -> {
-            Revision revision = decodeRevision(value);
-            revision.written = true;
-            publish(revision);
-            evictRows();
-          });
+      List<Revision> run = new ArrayList<>();
+      store.scanJournal(REVISION_PREFIX, (_, value) -> loadRevision(decodeRevision(value), run));
+      publishRun(run);
     }
+  }
+
+  /** Collects in run the consecutive revisions that form a {@link RevisionGroup}. */
+  private void loadRevision(Revision revision, List<Revision> run) {
+    if (!run.isEmpty() && !(canGroup(run.getLast(), 0, null) && canExtendRun(run, revision))) {
+      publishRun(run);
+    }
+    run.add(revision);
+  }
+
+  private static boolean canExtendRun(List<Revision> run, Revision next) {
+    Revision last = run.getLast();
+    return next.position == last.position
+        && next.importPosition == last.importPosition
+        && canGroup(next, run.size(), last.id);
+  }
+
+  private static boolean canGroup(Revision revision, int memberCount, @Nullable DocumentId lastId) {
+    DocumentChange change = revision.change;
+    return change != null && RevisionGroup.canAppend(memberCount, lastId, change);
+  }
+
+  private void publishRun(List<Revision> run) {
+    if (!run.isEmpty()) {
+      Revision first = run.getFirst();
+      IdList ids = IdList.copyOf(Lists.transform(run, revision -> revision.id));
+      Revision loaded =
+          run.size() == 1
+              ? first
+              : Revision.ofGroup(
+                  first.position,
+                  first.importPosition,
+                  new RevisionGroup(ids, first.partIndex, null));
+      loaded.written = true;
+      publish(loaded);
+      evictRows();
+      run.clear();
+    }
+  }
+
+  boolean isDurable() {
+    return durable;
   }
 
   @Nullable Revision getNewest() {
@@ -72,7 +112,7 @@ final class History {
   }
 
   int getRevisionCount() {
-    return revisionCount;
+    return revisionCount.get();
   }
 
   /** Returns the imports that some readable snapshot does not include, oldest first. */
@@ -108,6 +148,26 @@ final class History {
     return revision;
   }
 
+  /** Like {@link #addRevision}, for changes that {@link RevisionGroup#canAppend} has accepted. */
+  RevisionGroup addGroup(
+      long position,
+      int firstPartIndex,
+      long importPosition,
+      List<DocumentChange> changes,
+      Map<String, byte[]> journalPuts) {
+    for (int i = 0; i < changes.size(); i++) {
+      int partIndex = firstPartIndex + i;
+      journalPuts.put(
+          formatKey(position, partIndex),
+          encodeRevision(position, partIndex, importPosition, changes.get(i)).toByteArray());
+    }
+    RevisionGroup group =
+        new RevisionGroup(
+            IdList.copyOf(Lists.transform(changes, DocumentChange::id)), firstPartIndex, changes);
+    publish(Revision.ofGroup(position, importPosition, group));
+    return group;
+  }
+
   /** Like {@link #addRevision}, for a change that is already in the journal, and then owns it. */
   Revision addStagedRevision(
       long position,
@@ -120,7 +180,7 @@ final class History {
         encodeRevision(position, partIndex, importPosition, new DocumentChange(id, List.of()));
     image.write(output);
     journalPuts.put(formatKey(position, partIndex), output.toByteArray());
-    Revision revision = new Revision(position, partIndex, importPosition, id, image);
+    Revision revision = new Revision(position, partIndex, importPosition, id, image, null);
     publish(revision);
     return revision;
   }
@@ -147,13 +207,16 @@ final class History {
       if (residentRevisions.peekFirst() == revision) {
         residentBytes -= residentRevisions.removeFirst().encodedSize;
       }
-      if (durable) {
-        journalDeletes.add(formatKey(revision.position, revision.partIndex));
+      for (int index = revision.getFirstPartIndex();
+          durable && index <= revision.partIndex;
+          index++) {
+        journalDeletes.add(formatKey(revision.position, index));
       }
+      revisionCount.addAndGet(-revision.getPartCount());
       if (revision.imageKey != null) {
         journalDeletes.add(revision.imageKey);
       }
-      expiredCount++;
+      expiredCount += revision.getPartCount();
     }
     while (!importPositions.isEmpty() && importPositions.getFirst() <= horizon) {
       oldestSnapshot = Math.max(oldestSnapshot, importPositions.removeFirst());
@@ -168,7 +231,6 @@ final class History {
       revisions.getFirst().previous = null;
     }
     residentAccount.setByteCount(residentBytes);
-    revisionCount = revisions.size();
     writeState(journalPuts);
     return true;
   }
@@ -198,7 +260,7 @@ final class History {
       residentRevisions.addLast(revision);
       residentBytes += revision.encodedSize;
     }
-    revisionCount = revisions.size();
+    revisionCount.addAndGet(revision.getPartCount());
     newest = revision;
   }
 
@@ -235,7 +297,8 @@ final class History {
     DocumentChange change = DocumentChange.read(input);
     return input.getRemaining() == 0
         ? new Revision(position, partIndex, importPosition, change, value.length)
-        : new Revision(position, partIndex, importPosition, change.id(), StagedImage.read(input));
+        : new Revision(
+            position, partIndex, importPosition, change.id(), StagedImage.read(input), null);
   }
 
   private void writeState(Map<String, byte[]> journalPuts) {

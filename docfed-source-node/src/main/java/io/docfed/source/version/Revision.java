@@ -30,6 +30,11 @@ final class Revision {
   /** The journal key of the change, if it was written ahead of the commit. */
   final @Nullable String imageKey;
 
+  /**
+   * If not null, this revision stands for all of its members, and has the last one's id and index.
+   */
+  final @Nullable RevisionGroup group;
+
   Revision(
       long position, int partIndex, long importPosition, DocumentChange change, int encodedSize) {
     this.position = position;
@@ -40,16 +45,39 @@ final class Revision {
     id = change.id();
     keySpans = KeySpan.summarize(change.rows());
     imageKey = null;
+    group = null;
   }
 
-  Revision(long position, int partIndex, long importPosition, DocumentId id, StagedImage image) {
+  /** Creates a revision whose rows are only in the journal, under the image's key if it has one. */
+  Revision(
+      long position,
+      int partIndex,
+      long importPosition,
+      DocumentId id,
+      @Nullable StagedImage image,
+      @Nullable RevisionGroup group) {
     this.position = position;
     this.partIndex = partIndex;
     this.importPosition = importPosition;
     this.id = id;
-    KeySpan keySpan = image.getKeySpan();
+    this.group = group;
+    KeySpan keySpan = image == null ? null : image.getKeySpan();
     keySpans = keySpan == null ? null : List.of(keySpan);
-    imageKey = image.getKey();
+    imageKey = image == null ? null : image.getKey();
     encodedSize = 0;
+  }
+
+  static Revision ofGroup(long position, long importPosition, RevisionGroup group) {
+    int lastPartIndex = group.getFirstPartIndex() + group.getIds().size() - 1;
+    return new Revision(
+        position, lastPartIndex, importPosition, group.getIds().getLast(), null, group);
+  }
+
+  int getFirstPartIndex() {
+    return group == null ? partIndex : group.getFirstPartIndex();
+  }
+
+  int getPartCount() {
+    return partIndex - getFirstPartIndex() + 1;
   }
 }

@@ -3,6 +3,8 @@ package io.docfed.source.version;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
@@ -20,7 +22,6 @@ import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * here.
  */
 public final class VersionedStore {
+  /** The estimated heap size of the changes in one write of a large commit. */
+  private static final long MAX_GROUP_BYTES = 4 << 20;
+
   private final Source source;
   private final Store store;
   private final History history;
@@ -199,25 +203,27 @@ public final class VersionedStore {
   }
 
   /**
-   * Applies commit {@code number} one change at a time, so that a large one needs little memory. If
-   * iteration fails or the process crashes, calling this again continues after the applied changes.
-   * Commits come from one thread.
+   * Applies commit {@code number} a few changes at a time, so that a large one needs little memory.
+   * If iteration fails or the process crashes, calling this again continues after the applied
+   * changes. Commits come from one thread.
    */
   public void apply(long number, Iterable<DocumentChange> changes, JournalUpdate update) {
     checkArgument(number > position, "commit %s is not above position %s", number, position);
     Revision newest = history.getNewest();
     int appliedCount = newest != null && newest.position == number ? newest.partIndex + 1 : 0;
-    Iterator<DocumentChange> parts = changes.iterator();
+    PeekingIterator<DocumentChange> parts = Iterators.peekingIterator(changes.iterator());
     Iterators.advance(parts, appliedCount);
-    for (int partIndex = appliedCount; parts.hasNext(); partIndex++) {
-      DocumentChange change = parts.next();
+    for (int partIndex = appliedCount; parts.hasNext(); ) {
+      List<DocumentChange> group = takeGroup(number, parts);
       boolean isLast = !parts.hasNext();
-      applyPart(
-          number,
-          partIndex,
-          change,
-          isLast ? number : position,
-          isLast ? update : JournalUpdate.NONE);
+      long newPosition = isLast ? number : position;
+      JournalUpdate partUpdate = isLast ? update : JournalUpdate.NONE;
+      if (group.size() == 1) {
+        applyPart(number, partIndex, group.getFirst(), newPosition, partUpdate);
+      } else {
+        applyGroup(number, partIndex, group, newPosition, partUpdate);
+      }
+      partIndex += group.size();
     }
     if (position < number) {
       write(number, List.of(), null, update.puts(), update.deletes());
@@ -248,6 +254,57 @@ public final class VersionedStore {
         });
     write(changesByNumber.lastKey(), allChanges, null, puts, update.deletes());
     revisions.forEach(revision -> revision.written = true);
+  }
+
+  /** Takes the next change, and those after it that can share its {@link RevisionGroup}. */
+  private List<DocumentChange> takeGroup(long number, PeekingIterator<DocumentChange> parts) {
+    List<DocumentChange> group = Lists.newArrayList(parts.next());
+    Revision previous = history.getNewest();
+    // The next part of a single document's commit would be read early for nothing.
+    boolean hasManyDocuments =
+        previous != null
+            && previous.position == number
+            && !previous.id.equals(group.getFirst().id());
+    long byteCount = 0;
+    while (history.isDurable()
+        && hasManyDocuments
+        && byteCount < MAX_GROUP_BYTES
+        && RevisionGroup.canAppend(0, null, group.getFirst())
+        && parts.hasNext()
+        && RevisionGroup.canAppend(group.size(), group.getLast().id(), parts.peek())) {
+      group.add(parts.next());
+      byteCount += group.getLast().rows().stream().mapToLong(RowChange::estimateBytes).sum();
+    }
+    return group;
+  }
+
+  private synchronized void applyGroup(
+      long number,
+      int firstPartIndex,
+      List<DocumentChange> changes,
+      long newPosition,
+      JournalUpdate update) {
+    Map<String, byte[]> puts = new HashMap<>(update.puts());
+    boolean hasImports = !history.getImportPositions().isEmpty();
+    long[] importPositions =
+        changes.stream()
+            .mapToLong(change -> hasImports ? findImportPosition(change.id()) : 0)
+            .toArray();
+    List<RevisionGroup> groups = new ArrayList<>();
+    for (int start = 0, end = 1; start < changes.size(); end++) {
+      if (end == changes.size() || importPositions[end] != importPositions[start]) {
+        groups.add(
+            history.addGroup(
+                number,
+                firstPartIndex + start,
+                importPositions[start],
+                changes.subList(start, end),
+                puts));
+        start = end;
+      }
+    }
+    write(newPosition, changes, null, puts, update.deletes());
+    groups.forEach(RevisionGroup::markWritten);
   }
 
   private synchronized void applyPart(

@@ -68,6 +68,39 @@ class VersionedStoreTest {
   }
 
   /** Commits changes to two documents in one write. A copy of the store applies them one by one. */
+  /** Changes documents in ascending order, as a bulk capture does, so that they form groups. */
+  private void commitManyDocuments() {
+    writing = true;
+    MemoryStore expected = store.copy();
+    List<DocumentChange> changes =
+        random
+            .ints(12, 0, Orders.ID_COUNT)
+            .distinct()
+            .sorted()
+            .mapToObj(DocumentId::of)
+            .map(id -> orders.drawChange(id, expected.findDocument(id)))
+            .toList();
+    long number = statesBySnapshot.size();
+    new VersionedStore(SOURCE, expected, false).apply(number, changes);
+    statesBySnapshot.add(expected);
+    store.writeHook = () -> assertReadsSnapshot(orders.drawSubquery(), (int) number - 1);
+    versions.apply(number, changes);
+    store.writeHook = () -> {};
+    writing = false;
+  }
+
+  @Test
+  void expiryDeletesEveryRevisionOfAGroup() {
+    openStore(true);
+    commitManyDocuments();
+    int revisionCount = versions.getRevisionCount();
+    versions = new VersionedStore(SOURCE, store, true);
+    assertThat(versions.getRevisionCount()).isEqualTo(revisionCount).isGreaterThan(1);
+    versions.expire(1);
+    assertThat(versions.getRevisionCount()).isZero();
+    assertThat(new VersionedStore(SOURCE, store, true).getRevisionCount()).isZero();
+  }
+
   private void commitRandomBatch() {
     writing = true;
     MemoryStore expected = store.copy();
@@ -173,6 +206,9 @@ class VersionedStoreTest {
         commitRandomWrite();
         if (random.nextInt(8) == 0) {
           commitRandomBatch();
+        }
+        if (random.nextInt(8) == 0) {
+          commitManyDocuments();
         }
         if (durable && random.nextInt(20) == 0) {
           versions = new VersionedStore(SOURCE, store, true);

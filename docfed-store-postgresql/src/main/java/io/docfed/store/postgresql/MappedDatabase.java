@@ -10,7 +10,6 @@ import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
 import io.docfed.store.postgresql.table.MappedTable;
-import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -73,14 +72,20 @@ public final class MappedDatabase {
   }
 
   private Connection connect(Properties properties, String initializationSql) throws SQLException {
-    Connection connection = DriverManager.getConnection(settings.endpoint().getDriverUrl(), properties);
+    Connection connection =
+        DriverManager.getConnection(settings.endpoint().getDriverUrl(), properties);
     try (Statement statement = connection.createStatement()) {
       int version = connection.getMetaData().getDatabaseMajorVersion();
       if (version < 14) {
         throw createError(
             "mode: live needs PostgreSQL 14 or later, but the server has version " + version);
       }
-      statement.execute(String.join("; ", Database.formatSessionSettings(settings).text(), OUTPUT_SETTINGS, initializationSql));
+      statement.execute(
+          String.join(
+              "; ",
+              Database.formatSessionSettings(settings).text(),
+              OUTPUT_SETTINGS,
+              initializationSql));
       return connection;
     } catch (SQLException | RuntimeException e) {
       connection.close();

@@ -10,11 +10,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The ordinary connection beside a stream. For one thread.
- */
+/** The ordinary connection beside a stream. For one thread. */
 final class ControlConnection implements AutoCloseable {
-  
+
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
 
   /** Work in autocommit mode. */
@@ -26,7 +24,6 @@ final class ControlConnection implements AutoCloseable {
   private final Deadline lifetime;
   private final Runnable canceller = this::abort;
   private volatile @Nullable Connection connection;
-  
 
   ControlConnection(MappedDatabase database, Deadline lifetime) {
     this.database = database;

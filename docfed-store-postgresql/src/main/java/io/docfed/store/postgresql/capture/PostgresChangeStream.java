@@ -196,7 +196,8 @@ final class PostgresChangeStream implements ChangeStream {
   public long checkRetainedBytes() {
     String slotName = start.position().slotName();
     int processId = reader.getServerProcessId();
-    if (!control.callOnNewConnection(connection -> slots.hasReader(connection, slotName, processId))) {
+    if (!control.callOnNewConnection(
+        connection -> slots.hasReader(connection, slotName, processId))) {
       throw control.getDatabase().createUnreachable("it no longer serves the slot " + slotName);
     }
     return control.call(

@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -83,13 +82,18 @@ record ReplicationSlots(String prefix) {
   /** Returns whether that process of the connection's server reads the slot. */
   boolean hasReader(Connection connection, String slotName, int processId) throws SQLException {
     // The view over this function would load more of the catalog into a new session.
-    return Sql.of("SELECT active_pid FROM pg_get_replication_slots() WHERE slot_name = {}", Sql.bind(slotName, "name"))
+    return Sql.of(
+            "SELECT active_pid FROM pg_get_replication_slots() WHERE slot_name = {}",
+            Sql.bind(slotName, "name"))
         .queryRows(connection, row -> row.getInt(1))
         .contains(processId);
   }
 
   long readRetainedBytes(Connection connection, String slotName) throws SQLException {
-    return listSlots(connection).stream().filter(slot -> slot.name().equals(slotName)).mapToLong(Slot::retainedBytes).sum();
+    return listSlots(connection).stream()
+        .filter(slot -> slot.name().equals(slotName))
+        .mapToLong(Slot::retainedBytes)
+        .sum();
   }
 
   /** Drops the cluster's slots that have no reader, except retainedName. */
