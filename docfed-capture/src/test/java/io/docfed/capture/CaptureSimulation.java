@@ -79,7 +79,7 @@ final class CaptureSimulation implements CaptureLog {
       new SimulatedMirrors(FEDERATION, log, this::interruptCall);
   private final Map<Source, SimulatedDatabase> databases = new LinkedHashMap<>();
   private final List<Node> nodes = new ArrayList<>();
-  private final List<Runnable> delayedRequests = new ArrayList<>();
+  private final List<Supplier<Decision>> delayedRequests = new ArrayList<>();
   private boolean injectsFaults = true;
   private long nanos;
 
@@ -213,7 +213,7 @@ final class CaptureSimulation implements CaptureLog {
       default -> {}
     }
     if (!delayedRequests.isEmpty() && random.nextInt(3) == 0) {
-      delayedRequests.remove(random.nextInt(delayedRequests.size())).run();
+      var _ = delayedRequests.remove(random.nextInt(delayedRequests.size())).get();
     }
   }
 
@@ -236,7 +236,7 @@ final class CaptureSimulation implements CaptureLog {
     interruptCall();
     int choice = injectsFaults ? random.nextInt(100) : -1;
     if (choice >= 0 && choice < 10) {
-      delayedRequests.add(request::get);
+      delayedRequests.add(request);
     }
     Decision decision = choice == 0 ? null : request.get();
     if (choice == 0 || choice == 1) {
