@@ -41,6 +41,12 @@ public final class CaptureService implements AutoCloseable {
     this.hasStandby = hasStandby;
     status = new CaptureStatus(nodeName, CaptureStatus.Phase.CONNECTING, "", 0);
     captureThread = Thread.ofPlatform().daemon().name("capture").unstarted(this::runSessions);
+    // An Error must let another replica take the lease.
+    captureThread.setUncaughtExceptionHandler(
+        (_, failure) -> {
+          lease = null;
+          LOG.error("Capture of {} has ended", environment.source(), failure);
+        });
     renewalThread = Thread.ofPlatform().daemon().name("capture-lease").unstarted(this::renewLeases);
   }
 

@@ -38,7 +38,7 @@ paths:
     post:
       operationId: exportSpreadsheet
       summary: Run a query, and return all its rows as an XLSX workbook
-      description: Takes sql, parameters, allow_partial, use_views, snapshot, timeout_ms and max_collection_size, whose value 0 writes each collection as its size.
+      description: Takes sql, parameters, allow_partial, use_views, freshness, snapshot, timeout_ms and max_collection_size, whose value 0 writes each collection as its size.
       x-role: analyst
       requestBody:
         required: true
@@ -48,7 +48,7 @@ paths:
           description: The workbook, which is complete before its first byte is sent.
           headers:
             Docfed-Summary:
-              description: A JSON object with snapshot, complete, unreachable_sources, unversioned_sources, row_count and truncated_row_count.
+              description: A JSON object with snapshot, complete, unreachable_sources, unversioned_sources, fresh_as_of, row_count and truncated_row_count.
               schema: {type: string}
           content: {application/vnd.openxmlformats-officedocument.spreadsheetml.sheet: {}}
         default: {$ref: "#/components/responses/Error"}
@@ -62,6 +62,7 @@ paths:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/NumbersAsStrings"
         - {name: snapshot, in: query, schema: {type: integer, minimum: 0}}
+        - {name: freshness, in: query, schema: {enum: [bounded, current], default: bounded}}
         - {name: timeout_ms, in: query, schema: {type: integer, minimum: 1, default: 600000}}
       responses:
         "200":
@@ -470,7 +471,7 @@ components:
         code:
           enum: [INVALID_QUERY, UNSUPPORTED_QUERY, INVALID_REQUEST, UNAUTHENTICATED, FORBIDDEN, NOT_FOUND,
                  VERSION_CONFLICT, ALREADY_EXISTS, SNAPSHOT_EXPIRED, LIMIT_EXCEEDED, OVERLOADED, INTERNAL,
-                 SOURCE_ERROR, SOURCE_UNREACHABLE, COMMIT_LOG_UNAVAILABLE, AUDIT_LOG_UNAVAILABLE, TIMEOUT]
+                 SOURCE_ERROR, SOURCE_STALE, SOURCE_UNREACHABLE, COMMIT_LOG_UNAVAILABLE, AUDIT_LOG_UNAVAILABLE, TIMEOUT]
         message: {type: string}
         unreachable_sources: {$ref: "#/components/schemas/Names"}
         position: {type: integer, description: "Of an error in SQL: the code point, numbered from 1."}
@@ -483,6 +484,7 @@ components:
         parameters: {type: array, maxItems: 65535, items: {type: [string, number, boolean, "null"]}}
         page_size: {type: integer, minimum: 1, default: 1000}
         allow_partial: {type: boolean, default: false}
+        freshness: {enum: [bounded, current], default: bounded, description: Current includes all that the owners of live sources have committed.}
         use_views: {type: boolean, default: true, description: False answers from the sources alone.}
         max_collection_size: {type: [integer, "null"], minimum: 0}
         numbers_as_strings: {type: boolean, default: false}
@@ -504,6 +506,7 @@ components:
         complete: {type: boolean}
         unreachable_sources: {$ref: "#/components/schemas/Names"}
         unversioned_sources: {$ref: "#/components/schemas/Names"}
+        fresh_as_of: {type: object, additionalProperties: {type: string, format: date-time}, description: By live source.}
         next_cursor: {type: [string, "null"]}
         plan: {$ref: "#/components/schemas/Plan"}
         stats:
@@ -596,6 +599,19 @@ components:
       required: [snapshot, source_nodes]
       properties:
         snapshot: {type: [integer, "null"]}
+        live_sources:
+          type: array
+          items:
+            type: object
+            required: [source, state, reason, node, lag_ms, retained_wal_bytes, invalid_row_count]
+            properties:
+              source: {type: string}
+              state: {enum: [loading, streaming, lagging, resynchronizing, disconnected]}
+              reason: {type: string}
+              node: {type: string}
+              lag_ms: {type: [integer, "null"]}
+              retained_wal_bytes: {type: [integer, "null"]}
+              invalid_row_count: {type: [integer, "null"]}
         source_nodes:
           type: array
           items:

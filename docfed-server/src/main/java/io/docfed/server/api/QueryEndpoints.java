@@ -75,6 +75,7 @@ public final class QueryEndpoints {
           "allow_partial",
           "max_collection_size",
           "use_views",
+          "freshness",
           "snapshot",
           "timeout_ms");
   private static final String XLSX_TYPE =

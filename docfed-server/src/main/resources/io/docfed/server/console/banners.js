@@ -32,7 +32,8 @@ export function createPartialBanner(sources, retry) {
 
 /** Offers a partial answer if the error is an outage. @param {unknown} error @param {(allowPartial: boolean) => void} rerun */
 export function createPartialButton(error, rerun) {
-  return hasErrorCode(error, "SOURCE_UNREACHABLE") && createButton("Show a partial answer", () => rerun(true));
+  const isSourceMissing = hasErrorCode(error, "SOURCE_UNREACHABLE") || hasErrorCode(error, "SOURCE_STALE");
+  return isSourceMissing && createButton("Show a partial answer", () => rerun(true));
 }
 
 /** Turns the mediator's message into a sentence, without the location in a request that the user never saw. @param {string} message */
