@@ -46,7 +46,13 @@ Without a backup, the new log starts with an open gap, like a restored one. A lo
 
 `AgreementCheck` does no I/O. `AgreementCheckTest` runs it on 40,000 seeded losses, with old dumps, lost stores and records that began at a copy. With complete records it doubts exactly the torn ones, and otherwise at least those. Ignoring where the records began, as an injected defect, is found. `RecoveryTest` runs the command on PostgreSQL and MongoDB.
 
+A script killed all nodes under eight concurrent writers, four times. Three runs had doubts, of which one had two torn documents and one had two lost amendments. The report named all four documents, among at most eight. The fourth run had stopped its writers first, and had no doubt. No table changed.
+
+A model tester then found three mistakes of the first version. It overwrote an embedded store that had survived with later commits. It compared only the shards of the federation file, which may be the backup's. And a run that continued an interrupted one ignored `--from`. Each is now a refusal.
+
 ## Not done
 
+- The databases do not hold amendment ids, so the log calls a kept amendment `aborted`.
+- New versions could start above the databases' positions, but each machine reads other databases, and all log members must choose the same number.
 - An intent holds its whole change, so a commit that one shard has applied could be completed at the others. The intent does not say which commit it belongs to, and an aborted attempt looks the same.
 - Replicas share one URL, so one machine cannot compare them. The first replica's database is kept, and that is reported as a doubt.

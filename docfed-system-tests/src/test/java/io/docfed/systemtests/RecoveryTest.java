@@ -205,6 +205,31 @@ class RecoveryTest {
   }
 
   @Test
+  void refusesToOverwriteANewerEmbeddedStoreOrToOmitASourceOrABackup() throws Exception {
+    startCluster();
+    cluster.runCommand("backup", "--output", backup).requireSuccess();
+    importOrder();
+    readOrders();
+    cluster.runCommand("cluster", "down").requireSuccess();
+    for (int number = 1; number <= 3; number++) {
+      MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes/commit-log-" + number));
+    }
+    assertThat(runFailing("recover", "--from", backup, "--accept-doubts"))
+        .contains("nodes/archive", "which the backup lacks", "move it away");
+
+    MoreFiles.deleteRecursively(cluster.getDataDirectory());
+    federation.withObject("/sources").remove("archive");
+    federation.withObject("/collections").remove("notes");
+    Path outdated = Files.writeString(cluster.resolvePath("outdated.yaml"), federation.toString());
+    String port = Integer.toString(cluster.getFirstPort());
+    assertThat(runFailing("recover", "--config", outdated.toString(), "--port", port))
+        .contains("together with archive, which the federation file lacks");
+
+    cluster.runCommand("recover", "--accept-doubts", "--no-start").requireSuccess();
+    assertThat(runFailing("recover", "--from", backup)).contains("without this backup");
+  }
+
+  @Test
   void restoreAndItsReplayRepeatNoEffectOfATrigger() throws Exception {
     startCluster();
     addPayment(1, 1);

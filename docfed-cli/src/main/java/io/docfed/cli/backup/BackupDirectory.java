@@ -93,6 +93,11 @@ record BackupDirectory(Path path) {
     return readManifest().getProperty("snapshot", "unknown");
   }
 
+  /** Returns a text that tells backups apart. */
+  String readId() throws IOException {
+    return readSnapshot() + " " + readManifest().getProperty("time", "");
+  }
+
   int readFormatVersion() throws IOException {
     return Integer.parseInt(readManifest().getProperty("format", ""));
   }

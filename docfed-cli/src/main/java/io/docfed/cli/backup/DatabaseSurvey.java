@@ -1,9 +1,12 @@
 package io.docfed.cli.backup;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.docfed.cli.cluster.LocalCluster;
+import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.NodeDirectory;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.DocumentId;
@@ -17,6 +20,7 @@ import io.docfed.source.node.recovery.SurvivingLog;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -100,10 +104,15 @@ final class DatabaseSurvey {
         replicas.stream().filter(cluster.getLocalNodes()::contains).toList();
     if (shard.source().isLive()) {
       result.findings().add(shard.getName() + ": its mirror follows its owner's database again");
-      result.restoredNodes().addAll(hasBackup ? localReplicas : List.of());
+      if (hasBackup) {
+        result.restoredNodes().addAll(localReplicas);
+      } else {
+        localReplicas.forEach(replica -> checkEmbeddedStore(shard, replica));
+      }
       return;
     }
     if (!shard.source().store().getProperties().hasExternalDatabase()) {
+      localReplicas.forEach(replica -> checkEmbeddedStore(shard, replica));
       addLostStore(shard, localReplicas, "its embedded store is lost");
       return;
     }
@@ -129,6 +138,32 @@ final class DatabaseSurvey {
       }
       addDoubt(shard.getName(), "this machine cannot read its database: " + e.getMessage());
     }
+  }
+
+  /** The log cannot continue a newer embedded store, which may be the only copy of its commits. */
+  private void checkEmbeddedStore(Shard shard, NodeConfig node) {
+    Path path =
+        NodeDirectory.resolveDataDirectory(cluster.getDirectory().getNodeDirectory(node.getName()));
+    if (Files.notExists(path)) {
+      return;
+    }
+    String problem;
+    try (SurvivingDatabase store = new SurvivingDatabase(schema, shard, path)) {
+      DatabaseState state = store.readState();
+      if (!state.isNewerThan(log)) {
+        return;
+      }
+      problem =
+          "has commit %d, which %s lacks"
+              .formatted(
+                  Math.max(state.position().number(), state.partialCommit()),
+                  hasBackup ? "the backup" : "a new commit log");
+    } catch (DocfedException e) {
+      problem = "cannot be read (" + e.getMessage() + ")";
+    }
+    throw new CommandException(
+        "the embedded store in %s %s, so no recovery can keep it; move it away to continue without its later commits"
+            .formatted(path, problem));
   }
 
   private void addLostStore(Shard shard, List<NodeConfig> localNodes, String cause) {
@@ -171,6 +206,7 @@ final class DatabaseSurvey {
     localNodes.forEach(node -> localNodesByShard.put(name, node));
     DatabaseState state = database.readState();
     states.add(state);
+    checkSharedShardsExist(state);
     comparedNames.add(name);
     boolean isNewer = state.isNewerThan(log);
     if (isNewer) {
@@ -189,6 +225,21 @@ final class DatabaseSurvey {
                     !hasBackup
                         ? ""
                         : isNewer ? ", which the backup lacks" : ", which the backup has"));
+  }
+
+  private void checkSharedShardsExist(DatabaseState state) {
+    List<String> shardNames = Lists.transform(config.federation().getShards(), Shard::getName);
+    state
+        .sharedCommits()
+        .forEach(
+            (otherName, position) -> {
+              if (!shardNames.contains(otherName) && !log.containsPosition(position)) {
+                addDoubt(
+                    state.shardName(),
+                    "it has changed in commit %d together with %s, which the federation file lacks; use the latest one"
+                        .formatted(position.number(), otherName));
+              }
+            });
   }
 
   private void compareDatabases() throws IOException {

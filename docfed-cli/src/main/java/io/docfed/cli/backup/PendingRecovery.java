@@ -32,8 +32,11 @@ final class PendingRecovery {
 
   private final LocalCluster cluster;
   private final List<NodeConfig> nodes;
+  private final String backupId;
 
-  PendingRecovery(LocalCluster cluster) {
+  /** backupId is empty without a backup. */
+  PendingRecovery(LocalCluster cluster, String backupId) {
+    this.backupId = backupId;
     this.cluster = cluster;
     nodes = RestoreTargets.listLocalNodes(cluster);
   }
@@ -42,7 +45,16 @@ final class PendingRecovery {
     return !nodes.isEmpty() && nodes.stream().allMatch(node -> Files.exists(getStepFile(node)));
   }
 
+  /** Throws if this run names a backup from which the directories were not filled. */
+  void checkBackup() throws IOException {
+    if (!backupId.isEmpty() && !Files.readString(getBackupIdFile()).equals(backupId)) {
+      throw new CommandException(
+          "an earlier run has filled the nodes' directories without this backup; to use it, stop the cluster, move those directories away, and run the command again");
+    }
+  }
+
   void save(List<NodeConfig> rebaselinedNodes, List<NodeConfig> otherReplicas) throws IOException {
+    DurableFiles.writeString(getBackupIdFile(), backupId);
     for (NodeConfig node : nodes) {
       writeStep(
           node,
@@ -75,6 +87,9 @@ final class PendingRecovery {
     cluster.waitUntilReady(awaitedNodes, progress);
     for (NodeConfig node : nodes) {
       Files.delete(getStepFile(node));
+    }
+    if (!nodes.isEmpty()) {
+      Files.delete(getBackupIdFile());
     }
     progress.finish(awaitedNodes.size() + " nodes ready");
   }
@@ -113,6 +128,10 @@ final class PendingRecovery {
 
   private void writeStep(NodeConfig node, Step step) throws IOException {
     DurableFiles.writeString(getStepFile(node), step + "\n");
+  }
+
+  private Path getBackupIdFile() {
+    return getNodeDirectory(nodes.getFirst()).resolve("recovery-backup");
   }
 
   private Path getStepFile(NodeConfig node) {

@@ -9,7 +9,6 @@ import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.model.config.FederationLoader;
-import io.docfed.rpc.Topology;
 import io.docfed.source.node.recovery.SurvivingLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,22 +72,20 @@ public final class RecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     BackupDirectory backup = backupPath == null ? null : new BackupDirectory(backupPath);
-    if (backup != null) {
-      var _ = backup.readSnapshot();
-    }
+    String backupId = backup == null ? "" : backup.readId();
     try (LocalCluster cluster = openCluster(backup)) {
-      PendingRecovery pending = new PendingRecovery(cluster);
+      PendingRecovery pending = new PendingRecovery(cluster, backupId);
       if (pending.exists()) {
+        pending.checkBackup();
         System.out.println("An earlier run has compared the databases and filled the directories.");
       } else {
         prepareNodes(cluster, backup, pending);
       }
       if (!isDryRun && !skipsStart) {
         pending.startCluster();
+        System.err.println(RestoreCommand.ACCOUNT_NOTICE);
         System.err.println(
-            backup == null
-                ? "Only admin.token grants access now. Create the users again."
-                : RestoreCommand.ACCOUNT_NOTICE);
+            "The ids of the amendments after the backup are unknown now, although the databases may hold them. Do not resend those amendments.");
         System.out.println("The cluster has recovered. Take a new backup.");
       }
     }
@@ -137,9 +134,6 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     try (RestoreTargets targets = new RestoreTargets(cluster, nodes)) {
       targets.checkLogDirectories();
-      if (backup == null) {
-        checkEmbeddedDirectories(config, targets);
-      }
       DatabaseSurvey.Result survey = surveyDatabases(cluster, backup, targets);
       printSurvey(survey);
       List<ShardRestore> shards = new ArrayList<>();
@@ -163,23 +157,6 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       pending.save(survey.rebaselinedNodes(), survey.otherReplicas());
       progress.finish(nodeCount + " directories filled");
-    }
-  }
-
-  /** An embedded store can continue only from the log that it has followed. */
-  private static void checkEmbeddedDirectories(ClusterConfig config, RestoreTargets targets) {
-    for (NodeConfig node : targets.listNodes(Topology.Role.SOURCE)) {
-      Path path = targets.getDirectory(node).getDataDirectory();
-      if (!RestoreTargets.getShard(config, node)
-              .source()
-              .store()
-              .getProperties()
-              .hasExternalDatabase()
-          && Files.exists(path)) {
-        throw new CommandException(
-            path
-                + " holds an embedded store, which a new commit log cannot continue; move it away");
-      }
     }
   }
 

@@ -194,13 +194,20 @@ final class StagedLoads {
       new WriteChecks(settings, table).refuseRules().execute(connection);
       List<MappedColumn> columns = new ArrayList<>(table.listColumns());
       columns.removeAll(table.listGeneratedColumns());
+      List<CopyTargets.Target> targets =
+          isCopy(importId)
+              ? CopyTargets.listTargets(connection, table)
+              : List.of(new CopyTargets.Target(table.getSqlName(), Sql.TRUE));
       for (String name : loadNames) {
-        inserts.add(
-            Sql.of(
-                "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE {}",
-                table.getSqlName(),
-                MappedTable.joinNames(columns),
-                selectRows(name, table, columns)));
+        for (CopyTargets.Target target : targets) {
+          inserts.add(
+              Sql.of(
+                  "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE {} AND {}",
+                  target.tableName(),
+                  MappedTable.joinNames(columns),
+                  selectRows(name, table, columns),
+                  target.condition()));
+        }
       }
     }
     for (Sql statement : isCopy(importId) ? List.of(combineInserts(inserts)) : inserts) {

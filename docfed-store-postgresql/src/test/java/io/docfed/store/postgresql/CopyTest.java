@@ -126,6 +126,20 @@ class CopyTest extends ManagedFixture {
   }
 
   @Test
+  void fillsTheInheritingTableWhoseCheckAcceptsTheRow() {
+    source.execute(
+        """
+        ALTER TABLE lines ADD CHECK (false) NO INHERIT;
+        CREATE TABLE low (PRIMARY KEY (id, n), CHECK (n < 5)) INHERITS (lines);
+        CREATE TABLE high (PRIMARY KEY (id, n), CHECK (n >= 5)) INHERITS (lines);
+        CREATE TABLE overlapping (PRIMARY KEY (id, n), CHECK (n = 7)) INHERITS (lines)""");
+    try (Store store = source.openManaged("", directory)) {
+      attachCopy(store);
+    }
+    assertThat(queryStrings("SELECT tableoid::regclass::text FROM lines")).containsExactly("high");
+  }
+
+  @Test
   void computesMappedGeneratedColumn() {
     source.execute(
         "ALTER TABLE orders DROP total, ADD total numeric(6, 1) GENERATED ALWAYS AS (id * 1.5) STORED");
