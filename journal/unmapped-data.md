@@ -19,11 +19,18 @@
 | Walk the foreign keys in the catalog, and count the referencing rows | Needs `SELECT` on the owner's other tables, and a recursive join for cycles. It misses triggers, which legacy schemas often use instead of cascades |
 | Apply the change in the rolled-back transaction, and compare `pg_stat_get_xact_tuples_deleted` and `_updated` of all tables | Chosen. It is exact for cascades and triggers, and needs no privilege. It runs only if the tables have a trigger or a referential action |
 
-The counters include earlier transactions of the session that it has not reported yet, so they are read twice. They need `track_counts`, which autovacuum needs too; without it the check fails and says so. They do not see a trigger's writes to a foreign table, nor a deferred trigger: the tried change may be only a part of the amendment, which a deferred constraint could wrongly refuse.
+The counters include earlier transactions of the session that it has not reported yet, so they are read twice. They need `track_counts`, which autovacuum needs too; without it the check fails and says so. They do not see a trigger's writes to a foreign table. Columns are compared as text, since `json` has no equality. A volatile default is not evaluated, so that no sequence advances, and its column always counts.
 
-An update by a trigger does not refuse a move, because totals and audit tables would then block every move. An update in a table with `ON DELETE SET NULL` to a table that lost rows does.
+## What the first version missed
 
-A column has data where it differs from its default, as text, since `json` has no equality. Counting every non-NULL value would refuse rows that only have `archived = false`. A volatile default is not evaluated, so that no sequence advances, and its column always counts.
+A model tester broke it within an hour, in four ways. Each is now a case of `UnmappedDataTest`.
+
+| first version | what it lost | now |
+|---|---|---|
+| Deferred triggers did not run, because a deferred constraint could refuse a part of an amendment | The rows that one deleted | They run. Such a constraint can wrongly refuse a move of single items, or the preview of more than 1 MiB, which loses nothing |
+| A value that equalled the old table's default was no data, so that `archived = false` refused no move | `EUR` became the new table's default, `GBP` | The mediator asks the new table for its defaults, and they must be equal |
+| A trigger's update of another table refused no move, so that a table of totals blocked none | A trigger set a reference to NULL. The counters cannot tell that from a total | Every effect refuses the move. A table of totals therefore blocks moves |
+| Updates of mapped tables were taken for the amendment's own | A trigger cleared an unmapped column of the updated row, and the preview was empty | The unmapped values of updated rows are compared before and after |
 
 ## Where the check runs
 

@@ -8,4 +8,4 @@
 
 **Fix.** `UnmappedDataCheck` asks the source before anything is prepared, and refuses the move. Previews list the same findings for deletes, drops and updates. See [the design](../unmapped-data.md).
 
-**Test.** `UnmappedDataTest`, of which all 17 cases failed without the fix.
+**Test.** `UnmappedDataTest`, whose first 17 cases all failed without the fix.

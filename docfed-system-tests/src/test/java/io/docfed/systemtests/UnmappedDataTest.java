@@ -60,11 +60,18 @@ class UnmappedDataTest {
       CREATE TABLE visits (id bigint REFERENCES orders ON DELETE SET NULL);
       CREATE TABLE samples (id bigint, n integer, FOREIGN KEY (id, n) REFERENCES lines ON DELETE CASCADE);
       CREATE TABLE notes (id bigint);
-      CREATE TABLE totals AS SELECT 0 AS change_count;
+      CREATE TABLE bonds (id bigint);
       CREATE FUNCTION delete_notes() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-        DELETE FROM notes WHERE id = OLD.id; UPDATE totals SET change_count = change_count + 1; RETURN NULL; END $$;
+        DELETE FROM notes WHERE id = OLD.id; UPDATE bonds SET id = NULL WHERE id = OLD.id; RETURN NULL; END $$;
       CREATE TRIGGER delete_notes AFTER DELETE OR UPDATE OF state ON orders
         FOR EACH ROW EXECUTE FUNCTION delete_notes();
+      CREATE TABLE scans (id bigint);
+      CREATE FUNCTION delete_scans() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        DELETE FROM scans WHERE id = OLD.id; RETURN NULL; END $$;
+      CREATE CONSTRAINT TRIGGER delete_scans AFTER DELETE ON orders INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION delete_scans();
+      CREATE FUNCTION clear_extra() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.extra = NULL; RETURN NEW; END $$;
+      CREATE TRIGGER clear_extra BEFORE UPDATE OF state ON orders FOR EACH ROW EXECUTE FUNCTION clear_extra();
       """;
 
   private static final String NORTH_ROWS =
@@ -79,6 +86,8 @@ class UnmappedDataTest {
       INSERT INTO attachments VALUES (1, 5), (2, 10), (3, 10); INSERT INTO pages VALUES (1), (2);
       INSERT INTO visits VALUES (6), (10);
       INSERT INTO notes VALUES (7), (12);
+      INSERT INTO bonds VALUES (10), (12), (16);
+      INSERT INTO scans VALUES (10), (17);
       INSERT INTO samples VALUES (11, 2), (13, 199999);
       UPDATE orders SET parent_id = 8 WHERE id = 20""";
 
@@ -130,6 +139,8 @@ class UnmappedDataTest {
           6  | rows of visits
           7  | rows of notes
           8  | rows of orders
+          16 | rows of bonds
+          17 | rows of scans
           13 | lines.remark, rows of samples
           """)
   void refusesMoveThatWouldDestroyUnmappedData(long id, String locations) throws Exception {
@@ -144,11 +155,22 @@ class UnmappedDataTest {
 
   @Test
   void movesDocumentWithoutUnmappedDataThereAndBack() throws Exception {
-    assertThat(listAffectedData(client, 9, MOVE)).containsExactly("north totals null update 1");
+    assertThat(listAffectedData(client, 9, MOVE)).isEmpty();
     sendAmendment(client, 9, MOVE).requireSuccess();
     sendAmendment(client, 9, "{set: {region: N}}").requireSuccess();
     assertThat(queryNorth("SELECT concat_ws(' ', priority, label) FROM orders WHERE id = 9"))
         .isEqualTo("0.0 OPEN");
+  }
+
+  @Test
+  void refusesMoveToATableWithAnotherDefault() throws Exception {
+    postgres.getServer().execute("south", "ALTER TABLE orders ALTER priority SET DEFAULT 5");
+    try {
+      assertThat(sendAmendment(client, 18, MOVE).requireError(400, "INVALID_REQUEST"))
+          .contains("in source north: orders.priority;");
+    } finally {
+      postgres.getServer().execute("south", "ALTER TABLE orders ALTER priority SET DEFAULT 0");
+    }
   }
 
   @Test
@@ -170,7 +192,9 @@ class UnmappedDataTest {
             "north attachments null delete 2",
             "north pages null delete 1",
             "north visits null unlink 1",
-            "north totals null update 1");
+            "north orders priority delete 1",
+            "north scans null delete 1",
+            "north bonds null update 1");
     assertThat(dumpNorth()).isEqualTo(dump);
     sendAmendment(client, 10, "{drop: true}").requireSuccess();
     assertThat(queryNorth("SELECT count(*) FROM attachments WHERE id = 10")).isEqualTo("0");
@@ -186,7 +210,9 @@ class UnmappedDataTest {
   @Test
   void previewOfUpdateNamesRowsThatATriggerDeletes() throws Exception {
     assertThat(listAffectedData(client, 12, "{set: {state: closed}}"))
-        .containsExactlyInAnyOrder("north notes null delete 1", "north totals null update 1");
+        .containsExactlyInAnyOrder("north notes null delete 1", "north bonds null update 1");
+    assertThat(listAffectedData(client, 14, "{set: {state: closed}}"))
+        .containsExactly("north orders extra update 1");
   }
 
   @Test
@@ -212,12 +238,12 @@ class UnmappedDataTest {
       assertThat(sendAmendment(officer, 1, MOVE).requireError(400, "INVALID_REQUEST"))
           .contains("rows of attachments");
       assertThat(listAffectedData(officer, 1, "{drop: true}"))
-          .containsExactly("north attachments null delete 1", "north totals null update 1");
+          .containsExactlyInAnyOrder("north orders priority delete 1", "north attachments null delete 1");
 
       replicated.stopNode("north-s0-r1");
       sendAmendment(officer, 1, MOVE).requireError(503, "SOURCE_UNREACHABLE");
       assertThat(listAffectedData(officer, 2, "{drop: true}"))
-          .containsExactly("north totals null update 1");
+          .containsExactly("north orders priority delete 1");
     }
   }
 

@@ -240,9 +240,7 @@ final class DocumentDraft {
       return Map.of();
     }
     dryRun.checkAtSources();
-    // Which tables a trigger updates can reveal how a chosen value compares with a hidden one.
-    return unmappedData.listAffectedData(
-        guard.hasHiddenFields() ? Map.of() : dryRun.getTriedChanges());
+    return unmappedData.listAffectedData(dryRun.getTriedChanges());
   }
 
   /** Returns the header after the request. */

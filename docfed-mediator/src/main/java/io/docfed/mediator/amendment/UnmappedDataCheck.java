@@ -1,5 +1,10 @@
 package io.docfed.mediator.amendment;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
+import io.docfed.model.schema.Fragment;
+import java.util.Objects;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.model.Deadline;
@@ -35,6 +40,9 @@ final class UnmappedDataCheck {
   /** The rows that leave each managed database, as keys or as {@link RowChange#deleteAll}. */
   private final Map<Source, List<RowChange>> removalsBySource = new LinkedHashMap<>();
 
+  /** The values of moved rows that their new tables have as defaults. */
+  private final Multimap<Source, UnmappedData> restoredData = HashMultimap.create();
+
   UnmappedDataCheck(CoordinatorContext context, DocumentId id, Snapshot snapshot) {
     this.context = context;
     this.id = id;
@@ -69,7 +77,59 @@ final class UnmappedDataCheck {
         }
       }
     }
-    querySources(movesBySource, true).forEach(this::refuseLostData);
+    querySources(movesBySource, true)
+        .forEach(
+            (source, affected) -> {
+              refuseLostData(source, omitRestoredDefaults(affected, header, items));
+              restoredData.putAll(source, affected);
+            });
+  }
+
+  /** Omits the values that every source which rows of their fragment enter has as its default. */
+  private List<UnmappedData> omitRestoredDefaults(
+      List<UnmappedData> affected, RowChange header, List<RowChange> items) {
+    Map<Source, List<UnmappedData>> defaultsBySource = new HashMap<>();
+    List<UnmappedData> lost = new ArrayList<>();
+    for (UnmappedData data : affected) {
+      UnmappedData.ColumnDefault expected = data.columnDefault();
+      List<Source> targets =
+          expected == null ? List.of() : listTargets(expected.fragmentIndex(), header, items);
+      if (targets.isEmpty()
+          || targets.stream()
+              .map(target -> defaultsBySource.computeIfAbsent(target, this::queryDefaults))
+              .anyMatch(
+                  defaults ->
+                      defaults.stream().noneMatch(other -> Objects.equals(other.columnDefault(), expected)))) {
+        lost.add(data);
+      }
+    }
+    return lost;
+  }
+
+  private List<Source> listTargets(int fragmentIndex, RowChange header, List<RowChange> items) {
+    Fragment fragment = context.federation().getSchema().getFragment(fragmentIndex);
+    List<Source> targets = new ArrayList<>();
+    for (Source source : context.federation().getSources()) {
+      FragmentView view = source.findView(fragment);
+      if (view != null
+          && !source.readOnly()
+          && ChangeRouter.holdsDocument(source, requireNonNull(header.after()))
+          && (!ChangeRouter.holdsDocument(source, requireNonNull(header.before()))
+              || items.stream()
+                  .filter(item -> item.fragmentIndex() == fragmentIndex && item.before() != null)
+                  .anyMatch(
+                      item ->
+                          leavesView(new RowChange(fragmentIndex, item.after(), item.before()), view)))) {
+        targets.add(source);
+      }
+    }
+    return targets;
+  }
+
+  private List<UnmappedData> queryDefaults(Source source) {
+    return isManagedDatabase(source)
+        ? requireNonNull(querySources(Map.of(source, List.of()), false).get(source))
+        : List.of();
   }
 
   private static boolean isManagedDatabase(Source source) {
@@ -96,8 +156,8 @@ final class UnmappedDataCheck {
   private void refuseLostData(Source source, List<UnmappedData> affected) {
     String locations =
         affected.stream()
-            .filter(UnmappedData::isLost)
             .map(UnmappedData::describeLocation)
+            .distinct()
             .collect(Collectors.joining(", "));
     if (!locations.isEmpty()) {
       throw Refusals.createInvalid(
@@ -119,7 +179,14 @@ final class UnmappedDataCheck {
     Map<Source, List<RowChange>> tried = new LinkedHashMap<>(removalsBySource);
     tried.putAll(changesBySource);
     tried.keySet().removeIf(source -> !isManagedDatabase(source));
-    return querySources(tried, false);
+    Map<Source, List<UnmappedData>> affected = new LinkedHashMap<>();
+    querySources(tried, false)
+        .forEach(
+            (source, found) ->
+                affected.put(
+                    source,
+                    found.stream().filter(data -> !restoredData.containsEntry(source, data)).toList()));
+    return affected;
   }
 
   private Map<Source, List<UnmappedData>> querySources(
@@ -144,6 +211,6 @@ final class UnmappedDataCheck {
   }
 
   private static Duration getTimeout(List<RowChange> rows) {
-    return rows.getFirst().isDeleteAll() ? WHOLE_DOCUMENT_TIMEOUT : PageFetcher.CALL_TIMEOUT;
+    return rows.stream().anyMatch(RowChange::isDeleteAll) ? WHOLE_DOCUMENT_TIMEOUT : PageFetcher.CALL_TIMEOUT;
   }
 }

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param table the name of a table, or of a MongoDB collection
  * @param column the name of a column or property, or null for whole rows
+ * @param columnDefault the column's default, if all the rows have it
  */
-public record UnmappedData(String table, @Nullable String column, Action action, long rowCount) {
+public record UnmappedData(String table, @Nullable String column, Action action, long rowCount, @Nullable ColumnDefault columnDefault) {
   /** What the change does to the data. */
   public enum Action {
     DELETE,
@@ -22,9 +23,14 @@ public record UnmappedData(String table, @Nullable String column, Action action,
     UPDATE
   }
 
-  /** Returns whether the change destroys the data. An update of a total or a log does not. */
-  public boolean isLost() {
-    return action != Action.UPDATE;
+  /**
+   * The default of an unmapped column. A row that has it loses nothing by moving to a table with an
+   * equal one.
+   */
+  public record ColumnDefault(int fragmentIndex, String column, String value) {}
+
+  public UnmappedData(String table, @Nullable String column, Action action, long rowCount) {
+    this(table, column, action, rowCount, null);
   }
 
   /** Returns the data's location, for a message. */
@@ -40,6 +46,12 @@ public record UnmappedData(String table, @Nullable String column, Action action,
     }
     output.writeString(action.name());
     output.writeVarLong(rowCount);
+    output.writeBoolean(columnDefault != null);
+    if (columnDefault != null) {
+      output.writeVarLong(columnDefault.fragmentIndex());
+      output.writeString(columnDefault.column());
+      output.writeString(columnDefault.value());
+    }
   }
 
   public static UnmappedData read(ByteReader input) {
@@ -47,6 +59,9 @@ public record UnmappedData(String table, @Nullable String column, Action action,
         input.readString(),
         input.readBoolean() ? input.readString() : null,
         Action.valueOf(input.readString()),
-        input.readVarLong());
+        input.readVarLong(),
+        input.readBoolean()
+            ? new ColumnDefault(input.readVarInt(), input.readString(), input.readString())
+            : null);
   }
 }

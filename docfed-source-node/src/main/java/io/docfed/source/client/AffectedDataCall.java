@@ -1,5 +1,6 @@
 package io.docfed.source.client;
 
+import java.util.Objects;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.io.ByteReader;
@@ -31,10 +32,18 @@ final class AffectedDataCall {
                 .thenComparing(UnmappedData::action));
     for (byte[] response : responses) {
       for (UnmappedData data : Codecs.readList(new ByteReader(response), UnmappedData::read)) {
-        merged.merge(
-            data, data, BinaryOperator.maxBy(Comparator.comparingLong(UnmappedData::rowCount)));
+        merged.merge(data, data, AffectedDataCall::mergeData);
       }
     }
     return List.copyOf(merged.values());
+  }
+
+  private static UnmappedData mergeData(UnmappedData left, UnmappedData right) {
+    return new UnmappedData(
+        left.table(),
+        left.column(),
+        left.action(),
+        Math.max(left.rowCount(), right.rowCount()),
+        Objects.equals(left.columnDefault(), right.columnDefault()) ? left.columnDefault() : null);
   }
 }

@@ -1,5 +1,7 @@
 package io.docfed.store.postgresql;
 
+import com.google.common.collect.Table;
+import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import io.docfed.model.change.DocumentChange;
@@ -91,22 +93,44 @@ final class AffectedDataFinder {
     List<UnmappedData> affected = new ArrayList<>();
     List<Sql> deletes = new ArrayList<>();
     for (MappedTable table : tables) {
-      Sql condition = matchDeletedRows(table, change);
-      if (!condition.equals(Sql.FALSE)) {
-        affected.addAll(listColumnsWithData(table, condition));
+      Sql condition = matchRows(table, change, row -> row.after() == null);
+      if (change.rows().isEmpty() || !condition.equals(Sql.FALSE)) {
+        affected.addAll(
+            new UnmappedColumnReader(connection, table)
+                .listDeleted(condition, change.rows().isEmpty()));
         deletes.addFirst(Sql.of("DELETE FROM {} t WHERE {}", table.getSqlName(), condition));
       }
     }
-    if (canReachOtherRows(connection, tables)) {
+    if (!change.rows().isEmpty() && canReachOtherRows(connection, tables)) {
       checkCountersEnabled(connection, settings);
       List<RowChange> written = change.rows().stream().filter(row -> row.after() != null).toList();
+      List<Database.Work<List<UnmappedData>>> comparisons = prepareComparisons(change);
       countEffects(deletes, true);
       countEffects(statementWriter.apply(new DocumentChange(change.id(), written)), false);
+      countEffects(List.of(Sql.of("SET CONSTRAINTS ALL IMMEDIATE")), written.isEmpty());
+      for (Database.Work<List<UnmappedData>> comparison : comparisons) {
+        affected.addAll(comparison.run(connection));
+      }
       rowCounts.forEach(
           (key, count) ->
               affected.add(new UnmappedData(key.getKey(), null, key.getValue(), count)));
     }
     return affected;
+  }
+
+  /** Returns the steps that find the values which triggers have replaced in the updated rows. */
+  private List<Database.Work<List<UnmappedData>>> prepareComparisons(DocumentChange change)
+      throws SQLException {
+    List<Database.Work<List<UnmappedData>>> comparisons = new ArrayList<>();
+    for (MappedTable table : tables) {
+      Sql condition = matchRows(table, change, row -> row.before() != null && row.after() != null);
+      if (!condition.equals(Sql.FALSE)) {
+        UnmappedColumnReader reader = new UnmappedColumnReader(connection, table);
+        Table<UnmappedColumn, String, Long> hashes = reader.hashValues(condition);
+        comparisons.add(_ -> reader.listUpdated(condition, hashes));
+      }
+    }
+    return comparisons;
   }
 
   /**
@@ -130,52 +154,24 @@ final class AffectedDataFinder {
     }
   }
 
-  private static Sql matchDeletedRows(MappedTable table, DocumentChange change) {
-    List<RowChange> deleted =
+  private static Sql matchRows(MappedTable table, DocumentChange change, Predicate<RowChange> isSelected) {
+    List<RowChange> rows =
         change.rows().stream()
             .filter(row -> row.fragmentIndex() == table.getMapping().getFragment().index())
-            .filter(row -> row.after() == null)
+            .filter(isSelected)
             .toList();
-    if (deleted.isEmpty()) {
+    if (rows.isEmpty()) {
       return Sql.FALSE;
     }
     Sql isInDocument = table.matchIds("t", IdList.of(change.id()));
-    return table.isHeader() || deleted.getFirst().isDeleteAll()
+    return table.isHeader() || rows.getFirst().isDeleteAll()
         ? isInDocument
         : Sql.and(
             isInDocument,
             table
                 .listKeyColumns()
                 .getLast()
-                .matchAny("t", Lists.transform(deleted, RowChange::getKey)));
-  }
-
-  private List<UnmappedData> listColumnsWithData(MappedTable table, Sql condition)
-      throws SQLException {
-    List<UnmappedData> affected = new ArrayList<>();
-    for (List<UnmappedColumn> columns :
-        Multimaps.asMap(
-                Multimaps.index(
-                    UnmappedColumn.listAll(connection, List.of(table)), UnmappedColumn::tableName))
-            .values()) {
-      String tableName = columns.getFirst().tableName();
-      List<Sql> aggregates =
-          Lists.transform(columns, column -> Sql.of("count(*)").filterRows(column.matchOwnValue()));
-      Long[] counts =
-          Sql.of(
-                  "SELECT ARRAY[{}] FROM {} t WHERE {}",
-                  Sql.join(", ", aggregates),
-                  tableName,
-                  condition)
-              .queryRows(connection, row -> (Long[]) row.getArray(1).getArray())
-              .getFirst();
-      IntStream.range(0, counts.length)
-          .filter(i -> counts[i] > 0)
-          .mapToObj(
-              i -> new UnmappedData(tableName, columns.get(i).name(), Action.DELETE, counts[i]))
-          .forEach(affected::add);
-    }
-    return affected;
+                .matchAny("t", Lists.transform(rows, RowChange::getKey)));
   }
 
   /**

@@ -30,7 +30,8 @@ public final class DatabaseInspector {
       """
       SELECT CASE WHEN pg_table_is_visible(c.oid) THEN '' ELSE nspname || '.' END || relname
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE relkind IN ('r', 'p') AND NOT relispartition AND nspname !~ '^(pg_|information_schema$|docfed$)'
+      WHERE relkind IN ('r', 'p') AND NOT relispartition AND has_schema_privilege(n.oid, 'USAGE')
+        AND nspname !~ '^(pg_|information_schema$|docfed$)'
       ORDER BY (SELECT count(*) FROM pg_constraint WHERE confrelid = c.oid AND conkey[1] = ANY(
         SELECT unnest(indkey) FROM pg_index WHERE indrelid = conrelid AND indisunique)) DESC, 1""";
   private static final String REFERENCE_QUERY =

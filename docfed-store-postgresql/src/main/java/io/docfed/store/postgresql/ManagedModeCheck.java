@@ -124,7 +124,7 @@ final class ManagedModeCheck {
                 UnmappedColumn.listAll(connection, tables),
                 column -> column.tableName() + "." + column.name()));
     if (reachesOtherRows) {
-      locations.add("rows that a trigger or a foreign key deletes with it");
+      locations.add("rows that a trigger or a foreign key changes when it is deleted");
     }
     if (!locations.isEmpty()) {
       report.addWarning(

@@ -62,14 +62,20 @@ record UnmappedColumn(
         .queryExists(connection);
   }
 
-  /** Matches a row {@code t} whose value differs from the one that a new row would get. */
-  Sql matchOwnValue() {
-    String reference = "t." + Sql.quoteName(name);
-    if (defaultValue == null) {
-      return hasDefault ? Sql.TRUE : Sql.of("num_nonnulls({}) > 0", reference);
-    }
-    // Not every type has an equality.
-    return Sql.of(
-        "{}::text COLLATE \"C\" IS DISTINCT FROM {}::text COLLATE \"C\"", reference, defaultValue);
+  /** Returns the text of the value in a row {@code t}. Not every type has an equality. */
+  Sql selectText() {
+    return Sql.of("t.{}::text COLLATE \"C\"", Sql.quoteName(name));
+  }
+
+  /** Returns the text of the default, which is NULL if there is none or it is volatile. */
+  Sql selectDefaultText() {
+    return Sql.of("{}::text COLLATE \"C\"", defaultValue == null ? "NULL" : defaultValue);
+  }
+
+  /** Matches a row {@code t} that has a value, or a NULL in place of a default. */
+  Sql matchData() {
+    return hasDefault && defaultValue == null
+        ? Sql.TRUE
+        : Sql.of("num_nonnulls(t.{}, {}) > 0", Sql.quoteName(name), selectDefaultText());
   }
 }

@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.catalog.Capabilities;
@@ -92,6 +93,19 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
             new PostgresStoreProvider()
                 .checkSource(schema, federation.getShards().getFirst(), true))
         .isEmpty();
+  }
+
+  @Test
+  void omitsSchemasThatTheRoleCannotUse() {
+    String database =
+        SERVER.createDatabase(
+            """
+            CREATE TABLE orders (id integer PRIMARY KEY, total numeric); CREATE ROLE visitor LOGIN PASSWORD 'secret';
+            CREATE SCHEMA vault; CREATE TABLE vault.scans (id integer PRIMARY KEY)""");
+    Endpoint endpoint = new Endpoint(SERVER.get().getUrl(database), "visitor", "secret");
+    assertThat(DatabaseInspector.inspect(endpoint, null, Map.of()).notes())
+        .containsExactly(
+            "Column orders.total allows more than 18 digits, and was not scanned, so its field is text.");
   }
 
   @Test
