@@ -238,7 +238,8 @@ class UnmappedDataTest {
       assertThat(sendAmendment(officer, 1, MOVE).requireError(400, "INVALID_REQUEST"))
           .contains("rows of attachments");
       assertThat(listAffectedData(officer, 1, "{drop: true}"))
-          .containsExactlyInAnyOrder("north orders priority delete 1", "north attachments null delete 1");
+          .containsExactlyInAnyOrder(
+              "north orders priority delete 1", "north attachments null delete 1");
 
       replicated.stopNode("north-s0-r1");
       sendAmendment(officer, 1, MOVE).requireError(503, "SOURCE_UNREACHABLE");

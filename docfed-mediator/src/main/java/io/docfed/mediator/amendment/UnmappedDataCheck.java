@@ -1,12 +1,9 @@
 package io.docfed.mediator.amendment;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Multimap;
-import io.docfed.model.schema.Fragment;
-import java.util.Objects;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
@@ -15,13 +12,16 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.value.Row;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -99,7 +99,8 @@ final class UnmappedDataCheck {
               .map(target -> defaultsBySource.computeIfAbsent(target, this::queryDefaults))
               .anyMatch(
                   defaults ->
-                      defaults.stream().noneMatch(other -> Objects.equals(other.columnDefault(), expected)))) {
+                      defaults.stream()
+                          .noneMatch(other -> Objects.equals(other.columnDefault(), expected)))) {
         lost.add(data);
       }
     }
@@ -119,7 +120,8 @@ final class UnmappedDataCheck {
                   .filter(item -> item.fragmentIndex() == fragmentIndex && item.before() != null)
                   .anyMatch(
                       item ->
-                          leavesView(new RowChange(fragmentIndex, item.after(), item.before()), view)))) {
+                          leavesView(
+                              new RowChange(fragmentIndex, item.after(), item.before()), view)))) {
         targets.add(source);
       }
     }
@@ -185,7 +187,9 @@ final class UnmappedDataCheck {
             (source, found) ->
                 affected.put(
                     source,
-                    found.stream().filter(data -> !restoredData.containsEntry(source, data)).toList()));
+                    found.stream()
+                        .filter(data -> !restoredData.containsEntry(source, data))
+                        .toList()));
     return affected;
   }
 
@@ -211,6 +215,8 @@ final class UnmappedDataCheck {
   }
 
   private static Duration getTimeout(List<RowChange> rows) {
-    return rows.stream().anyMatch(RowChange::isDeleteAll) ? WHOLE_DOCUMENT_TIMEOUT : PageFetcher.CALL_TIMEOUT;
+    return rows.stream().anyMatch(RowChange::isDeleteAll)
+        ? WHOLE_DOCUMENT_TIMEOUT
+        : PageFetcher.CALL_TIMEOUT;
   }
 }

@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param column the name of a column or property, or null for whole rows
  * @param columnDefault the column's default, if all the rows have it
  */
-public record UnmappedData(String table, @Nullable String column, Action action, long rowCount, @Nullable ColumnDefault columnDefault) {
+public record UnmappedData(
+    String table,
+    @Nullable String column,
+    Action action,
+    long rowCount,
+    @Nullable ColumnDefault columnDefault) {
   /** What the change does to the data. */
   public enum Action {
     DELETE,

@@ -1,6 +1,5 @@
 package io.docfed.source.client;
 
-import java.util.Objects;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.io.ByteReader;
@@ -9,9 +8,9 @@ import io.docfed.source.wire.SourceMethods;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 
 /** Implements {@link ShardWriter#listAffectedData}. */
 final class AffectedDataCall {

@@ -58,8 +58,8 @@ public interface ConstraintValidator {
   /**
    * Returns the unmapped data that the change would delete or update, and writes nothing. Of a
    * deleted row, the change needs only the key. It may hold {@link
-   * io.docfed.model.change.RowChange#deleteAll}. A change without rows gets the defaults that new rows would
-   * have in unmapped columns, as entries of no rows.
+   * io.docfed.model.change.RowChange#deleteAll}. A change without rows gets the defaults that new
+   * rows would have in unmapped columns, as entries of no rows.
    */
   default List<UnmappedData> listAffectedData(DocumentChange change, Deadline deadline) {
     return List.of();

@@ -1,9 +1,7 @@
 package io.docfed.store.postgresql;
 
-import com.google.common.collect.Table;
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.Table;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.UnmappedData;
@@ -20,7 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 
 /**
  * Finds the unmapped data that a change would delete or update, in a transaction that the caller
@@ -154,7 +152,8 @@ final class AffectedDataFinder {
     }
   }
 
-  private static Sql matchRows(MappedTable table, DocumentChange change, Predicate<RowChange> isSelected) {
+  private static Sql matchRows(
+      MappedTable table, DocumentChange change, Predicate<RowChange> isSelected) {
     List<RowChange> rows =
         change.rows().stream()
             .filter(row -> row.fragmentIndex() == table.getMapping().getFragment().index())

@@ -127,6 +127,11 @@ record CrossRowConstraint(
           case REFERENCING, REFERENCED -> "'%s'::text".formatted(kind);
         };
     return new CrossRowConstraint(
-        row.getString(1), kind, columnNames, hash, holder, String.join(" AND ", conditions));
+        row.getString(1),
+        kind,
+        columnNames,
+        Sql.escapeOperators(hash),
+        holder,
+        Sql.escapeOperators(String.join(" AND ", conditions)));
   }
 }

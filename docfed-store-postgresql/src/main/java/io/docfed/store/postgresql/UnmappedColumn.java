@@ -69,7 +69,9 @@ record UnmappedColumn(
 
   /** Returns the text of the default, which is NULL if there is none or it is volatile. */
   Sql selectDefaultText() {
-    return Sql.of("{}::text COLLATE \"C\"", defaultValue == null ? "NULL" : defaultValue);
+    return Sql.of(
+        "{}::text COLLATE \"C\"",
+        defaultValue == null ? "NULL" : Sql.escapeOperators(defaultValue));
   }
 
   /** Matches a row {@code t} that has a value, or a NULL in place of a default. */

@@ -27,7 +27,8 @@ final class UnmappedColumnReader {
   }
 
   /**
-   * Returns an entry for each column that has data in the rows {@code t} that satisfy the condition.
+   * Returns an entry for each column that has data in the rows {@code t} that satisfy the
+   * condition.
    *
    * @param includesEmpty whether to add the columns without data, for their defaults
    */

@@ -1,6 +1,5 @@
 package io.docfed.store.postgresql;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.catalog.Capabilities;
@@ -11,6 +10,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
 
@@ -16,6 +17,8 @@ import org.postgresql.PGStatement;
 public record Sql(String text, List<Parameter> parameters) {
   public static final Sql TRUE = of("TRUE");
   public static final Sql FALSE = of("FALSE");
+
+  private static final Pattern QUOTED_OR_QUESTION_MARK = Pattern.compile("'[^']*'|\"[^\"]*\"|[?]");
 
   /**
    * The value of a placeholder, and the type that the statement casts it to.
@@ -130,6 +133,13 @@ public record Sql(String text, List<Parameter> parameters) {
               : parameter.value().toString().length();
     }
     return byteCount;
+  }
+
+  /** Doubles each ? outside of quotes in SQL from the catalog, so that it is no placeholder. */
+  public static String escapeOperators(String text) {
+    return QUOTED_OR_QUESTION_MARK
+        .matcher(text)
+        .replaceAll(match -> match.group().equals("?") ? "??" : "$0");
   }
 
   public static String quoteName(String name) {
