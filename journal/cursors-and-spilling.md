@@ -48,3 +48,7 @@ A cursor holds the statement, its snapshot and the last row's sort key, so any m
 | Any other, or groups that span documents | Reads all matching rows, for every page. Ask for one large page instead: it is streamed. |
 
 Sorts and groupings hold 8 MiB each and spill the rest to the mediator's directory. They handle keys and selected values only: whole documents are fetched last, for the rows that are returned.
+
+## One record file and one sorter
+
+Three modules each framed and checksummed a temporary file, and the mediator had two merge sorts. `RecordFile` in `docfed-storage` now does the first for the segment builder, the source node's staging and the mediator. Queries and change reports share `ExternalSorter`, and differ only in their `Storage`. The importer keeps sorting in RocksDB, because several threads add to its sort and it looks entries up by id.

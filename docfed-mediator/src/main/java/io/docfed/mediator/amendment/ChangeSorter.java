@@ -3,6 +3,7 @@ package io.docfed.mediator.amendment;
 import com.google.common.collect.Iterators;
 import com.google.common.io.Closer;
 import io.docfed.commitlog.ShardChange;
+import io.docfed.mediator.io.ExternalSorter;
 import io.docfed.mediator.io.RecordSpool;
 import io.docfed.model.MemoryReservation;
 import io.docfed.model.change.DocumentChange;
@@ -17,12 +18,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 
 /** Sorts the rows of one large commit by fragment and key, in runs in temporary files. */
 final class ChangeSorter implements Closeable {
@@ -71,7 +72,7 @@ final class ChangeSorter implements Closeable {
   /** The rows above a chunk's size. A merge holds a row of every run, so these are in none. */
   private final RecordSpool largeRows = createSpool();
 
-  private long runHeapBytes;
+  private long heapBytes;
   private long runDiskBytes;
   private long maxLargeRowBytes;
 
@@ -87,30 +88,21 @@ final class ChangeSorter implements Closeable {
 
   /** Returns one part for each row. The iterator ends with this sorter. */
   Iterator<ShardChange> sortRows(Iterable<ShardChange> parts) throws IOException {
-    List<Iterator<ShardRow>> runs = new ArrayList<>();
-    List<ShardRow> rows = new ArrayList<>();
-    long rowHeapBytes = 0;
-    for (ShardChange part : parts) {
-      for (RowChange change : part.change().rows()) {
-        rows.add(createRow(part.shardName(), change));
-        rowHeapBytes += rows.getLast().estimateBytes();
+    ExternalSorter<ShardRow> sorter =
+        new ExternalSorter<>(new RunStorage(), ROW_ORDER, Long.MAX_VALUE);
+    try {
+      for (ShardChange part : parts) {
+        for (RowChange change : part.change().rows()) {
+          sorter.add(createRow(part.shardName(), change));
+        }
+        heapListener.accept(heapBytes + RUN_BUFFER_COUNT * maxLargeRowBytes);
+        diskSpace.setByteCount(runDiskBytes + largeRows.getByteCount());
       }
-      heapListener.accept(runHeapBytes + rowHeapBytes + RUN_BUFFER_COUNT * maxLargeRowBytes);
-      if (rowHeapBytes >= RUN_HEAP_BYTES) {
-        runHeapBytes +=
-            RUN_BUFFER_COUNT
-                * (SPOOL_CHUNK_BYTES
-                    + rows.stream().mapToLong(ShardRow::estimateBytes).max().orElse(0));
-        rowHeapBytes = 0;
-        runs.add(writeRun(rows));
-        rows.clear();
-      }
-      diskSpace.setByteCount(runDiskBytes + largeRows.getByteCount());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
-    rows.sort(ROW_ORDER);
-    runs.add(rows.iterator());
     return Iterators.transform(
-        Iterators.mergeSorted(runs, ROW_ORDER),
+        sorter.finish(),
         row -> new ShardChange(row.shardName(), new DocumentChange(id, List.of(loadChange(row)))));
   }
 
@@ -128,13 +120,9 @@ final class ChangeSorter implements Closeable {
   }
 
   private RowChange loadChange(ShardRow row) {
-    try {
-      return row.spoolOffset() < 0
-          ? row.change()
-          : largeRows.readRecordAt(row.spoolOffset(), RowChange::read);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return row.spoolOffset() < 0
+        ? row.change()
+        : Uncheck.get(() -> largeRows.readRecordAt(row.spoolOffset(), RowChange::read));
   }
 
   private RecordSpool createSpool() {
@@ -142,22 +130,51 @@ final class ChangeSorter implements Closeable {
         new RecordSpool(Path.of(System.getProperty("java.io.tmpdir")), SPOOL_CHUNK_BYTES));
   }
 
-  private Iterator<ShardRow> writeRun(List<ShardRow> rows) throws IOException {
-    RecordSpool spool = createSpool();
-    rows.sort(ROW_ORDER);
-    for (ShardRow row : rows) {
-      spool.appendRecord(row::write);
+  private final class RunStorage implements ExternalSorter.Storage<ShardRow> {
+    @Override
+    public long getMaxMemoryBytes() {
+      return RUN_HEAP_BYTES;
     }
-    runDiskBytes += spool.getByteCount();
-    RecordSpool.Reader reader = spool.openReader();
-    return IntStream.range(0, rows.size()).mapToObj(_ -> readRow(reader)).iterator();
-  }
 
-  private static ShardRow readRow(RecordSpool.Reader reader) {
-    try {
-      return reader.readRecord(ShardRow::read);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    @Override
+    public long measure(ShardRow row) {
+      return row.estimateBytes();
+    }
+
+    @Override
+    public void changeMemory(long byteCount) {
+      heapBytes += byteCount;
+    }
+
+    @Override
+    public ExternalSorter.Run<ShardRow> writeRun(Iterator<ShardRow> rows) {
+      RecordSpool spool = createSpool();
+      int writtenCount = 0;
+      for (; rows.hasNext(); writtenCount++) {
+        Uncheck.run(() -> spool.appendRecord(rows.next()::write));
+      }
+      int rowCount = writtenCount;
+      // No row of a run exceeds a chunk.
+      heapBytes += 2 * RUN_BUFFER_COUNT * SPOOL_CHUNK_BYTES;
+      runDiskBytes += spool.getByteCount();
+      return new ExternalSorter.Run<>() {
+        private boolean isDeleted;
+
+        @Override
+        public Iterator<ShardRow> read() {
+          RecordSpool.Reader reader = spool.openReader();
+          return IntStream.range(0, rowCount)
+              .mapToObj(_ -> Uncheck.get(() -> reader.readRecord(ShardRow::read)))
+              .iterator();
+        }
+
+        @Override
+        public void delete() {
+          runDiskBytes -= isDeleted ? 0 : spool.getByteCount();
+          isDeleted = true;
+          Uncheck.run(spool::close);
+        }
+      };
     }
   }
 

@@ -4,35 +4,32 @@ import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.storage.RecordFile;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Non-empty records that are appended and then read in order. The last chunk is in memory, and
- * earlier ones are in a temporary file, from which they are verified as they are read. On Unix the
- * file is unlinked immediately, so a crash leaves no file. For one thread at a time.
+ * earlier ones are in a {@link RecordFile}. For one thread at a time.
  */
 public final class RecordSpool implements Closeable {
-  private record Chunk(long offset, int length, long checksum) {}
+  /** The offset counts only the bytes of records. */
+  private record Chunk(long offset, long fileOffset) {}
 
   private final Path directory;
   private final int chunkBytes;
   private final ByteWriter lastChunk = new ByteWriter();
   private final List<Chunk> writtenChunks = new ArrayList<>();
-  private @Nullable FileChannel channel;
+  private @Nullable RecordFile file;
   private long writtenBytes;
 
   public RecordSpool(Path directory, int chunkBytes) {
@@ -51,10 +48,7 @@ public final class RecordSpool implements Closeable {
   public void flush() throws IOException {
     int length = lastChunk.size();
     if (length > 0) {
-      Channels.newOutputStream(getChannel().position(writtenBytes))
-          .write(lastChunk.getArray(), 0, length);
-      writtenChunks.add(
-          new Chunk(writtenBytes, length, computeChecksum(lastChunk.getArray(), length)));
+      writtenChunks.add(new Chunk(writtenBytes, getFile().append(lastChunk.getArray(), length)));
       writtenBytes += length;
       lastChunk.setSize(0);
     }
@@ -104,36 +98,20 @@ public final class RecordSpool implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (channel != null) {
-      channel.close();
+    if (file != null) {
+      file.close();
     }
   }
 
   private byte[] readChunk(Chunk chunk) throws IOException {
-    byte[] bytes =
-        Channels.newInputStream(getChannel().position(chunk.offset())).readNBytes(chunk.length());
-    if (computeChecksum(bytes, bytes.length) != chunk.checksum()) {
-      throw new IOException("a temporary file in " + directory + " does not match its checksum");
-    }
-    return bytes;
+    return getFile().read(chunk.fileOffset());
   }
 
   @VisibleForTesting
-  FileChannel getChannel() throws IOException {
-    if (channel == null) {
-      channel =
-          FileChannel.open(
-              Files.createTempFile(Files.createDirectories(directory), "spool", null),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+  RecordFile getFile() throws IOException {
+    if (file == null) {
+      file = new RecordFile(RecordFile.createPath(Files.createDirectories(directory)), 0);
     }
-    return channel;
-  }
-
-  private static long computeChecksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return checksum.getValue();
+    return file;
   }
 }

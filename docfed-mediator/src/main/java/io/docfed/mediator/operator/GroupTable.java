@@ -2,6 +2,7 @@ package io.docfed.mediator.operator;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
+import io.docfed.mediator.io.ExternalSorter;
 import io.docfed.model.expression.Accumulator;
 import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.OrderedSets;
@@ -40,7 +41,7 @@ public final class GroupTable {
   private final int keyCount;
   private final List<Grouping.Aggregate> aggregates;
   private final Map<List<@Nullable Object>, Group> groups = new HashMap<>();
-  private final ExternalSorter overflow;
+  private final ExternalSorter<@Nullable Object[]> overflow;
   private long tableBytes;
   private boolean hasBeenFull;
   private long overflowCount;
@@ -49,8 +50,7 @@ public final class GroupTable {
     this.context = context;
     this.keyCount = keyCount;
     this.aggregates = aggregates;
-    this.overflow =
-        new ExternalSorter(context, TupleOrder.createAscending(keyCount + 2), Long.MAX_VALUE);
+    this.overflow = context.createSorter(TupleOrder.createAscending(keyCount + 2), Long.MAX_VALUE);
     if (keyCount == 0) {
       groups.put(List.of(), new Group(new Object[0]));
     }

@@ -2,6 +2,7 @@ package io.docfed.mediator.operator;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
+import io.docfed.mediator.io.ExternalSorter;
 import io.docfed.model.expression.SqlValues;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,7 +35,7 @@ final class JoinTable {
   /** The key of every indexStride-th entry. */
   private List<@Nullable Object[]> sparseIndex = new ArrayList<>();
 
-  private @Nullable ExternalSorter sorter;
+  private @Nullable ExternalSorter<@Nullable Object[]> sorter;
   private int indexStride = MIN_INDEX_STRIDE;
   private long entryCount;
   private long heapBytes;
@@ -133,8 +134,8 @@ final class JoinTable {
   }
 
   private void startSort() {
-    ExternalSorter entries =
-        new ExternalSorter(context, TupleOrder.createAscending(keyCount + 1), Long.MAX_VALUE);
+    ExternalSorter<@Nullable Object[]> entries =
+        context.createSorter(TupleOrder.createAscending(keyCount + 1), Long.MAX_VALUE);
     sorter = entries;
     buckets
         .values()
@@ -144,7 +145,7 @@ final class JoinTable {
     setHeapBytes(0);
   }
 
-  private void finishSort(ExternalSorter entries) {
+  private void finishSort(ExternalSorter<@Nullable Object[]> entries) {
     sorter = null;
     entries
         .finish()

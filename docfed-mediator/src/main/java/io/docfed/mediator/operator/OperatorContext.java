@@ -1,6 +1,7 @@
 package io.docfed.mediator.operator;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.mediator.io.ExternalSorter;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -8,8 +9,8 @@ import io.docfed.model.expression.SqlValues;
 import io.docfed.model.expression.UnknownValue;
 import io.docfed.model.expression.WorkMeter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -122,16 +123,10 @@ public final class OperatorContext implements AutoCloseable {
     }
   }
 
-  /** Writes the tuples to a temporary file. */
-  public SpillFile spill(Iterator<@Nullable Object[]> tuples) {
-    SpillFile file = createSpillFile();
-    while (tuples.hasNext()) {
-      @Nullable Object[] tuple = tuples.next();
-      countTuple(tuple);
-      addSpilledBytes(file.append(tuple));
-    }
-    file.flush();
-    return file;
+  /** Only the first neededCount tuples of the sorter's result are guaranteed. */
+  public ExternalSorter<@Nullable Object[]> createSorter(
+      Comparator<@Nullable Object[]> order, long neededCount) {
+    return new ExternalSorter<>(new TupleStorage(this), order, neededCount);
   }
 
   /** The file is deleted with this context at the latest. */

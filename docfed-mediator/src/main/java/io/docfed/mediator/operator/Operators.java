@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.docfed.mediator.io.ExternalSorter;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.planner.logical.Expressions;
@@ -150,8 +151,8 @@ public record Operators(OperatorContext context, @Nullable Object[] slots, long 
   private Iterator<@Nullable Object[]> openSetOperation(
       PlanNode.SetOperation<LeafQuery> operation, Demand demand) {
     int width = operation.slots().size();
-    ExternalSorter sorter =
-        new ExternalSorter(context, TupleOrder.createAscending(width + 1), Long.MAX_VALUE);
+    ExternalSorter<@Nullable Object[]> sorter =
+        context.createSorter(TupleOrder.createAscending(width + 1), Long.MAX_VALUE);
     for (boolean isRight : List.of(false, true)) {
       PlanNode<LeafQuery> input = isRight ? operation.right() : operation.left();
       consume(

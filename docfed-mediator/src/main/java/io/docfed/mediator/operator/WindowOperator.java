@@ -3,6 +3,7 @@ package io.docfed.mediator.operator;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import io.docfed.mediator.io.ExternalSorter;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.planner.logical.PlanNode;
@@ -46,9 +47,8 @@ final class WindowOperator {
     RowEvaluator evaluator = operators.createEvaluator();
     List<Parameter> inputSlots = window.input().slots();
     RowBuffer rows = new RowBuffer(context);
-    ExternalSorter entries =
-        new ExternalSorter(
-            context,
+    ExternalSorter<@Nullable Object[]> entries =
+        context.createSorter(
             new TupleOrder(
                 Stream.concat(keys.stream(), Stream.of(SortKey.of(Expression.TRUE, false)))
                     .toList()),
@@ -65,9 +65,8 @@ final class WindowOperator {
         });
     // The index of a row follows its results.
     int resultCount = window.calls().size();
-    ExternalSorter results =
-        new ExternalSorter(
-            context,
+    ExternalSorter<@Nullable Object[]> results =
+        context.createSorter(
             Comparator.comparingLong(result -> Tuples.getLong(result, resultCount)),
             Long.MAX_VALUE);
     TupleOrder.createAscending(partitionKeyCount)

@@ -3,8 +3,8 @@ package io.docfed.mediator.query;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.math.LongMath;
+import io.docfed.mediator.io.ExternalSorter;
 import io.docfed.mediator.operator.Demand;
-import io.docfed.mediator.operator.ExternalSorter;
 import io.docfed.mediator.operator.GroupTable;
 import io.docfed.mediator.operator.LeafQuery;
 import io.docfed.mediator.operator.OperatorContext;
@@ -310,7 +310,7 @@ final class Pipeline {
       if (skippedRows != null) {
         skippedRows.clear();
       }
-      ExternalSorter sorter = new ExternalSorter(context, order, neededCount);
+      ExternalSorter<@Nullable Object[]> sorter = context.createSorter(order, neededCount);
       long rowCount = 0;
       for (Iterator<@Nullable Object[]> tuples = openRemaining(order);
           tuples.hasNext();
@@ -549,7 +549,7 @@ final class Pipeline {
   }
 
   private Iterator<@Nullable Object[]> sort(Iterator<@Nullable Object[]> tuples, TupleOrder order) {
-    ExternalSorter sorter = new ExternalSorter(context, order, getInputCount());
+    ExternalSorter<@Nullable Object[]> sorter = context.createSorter(order, getInputCount());
     tuples.forEachRemaining(sorter::add);
     return sorter.finish();
   }

@@ -1,7 +1,7 @@
 package io.docfed.mediator.query;
 
 import com.google.common.collect.Iterators;
-import io.docfed.mediator.operator.ExternalSorter;
+import io.docfed.mediator.io.ExternalSorter;
 import io.docfed.mediator.operator.TupleOrder;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.Scan;
@@ -108,8 +108,8 @@ final class SortBounds {
             null,
             Long.MAX_VALUE,
             new Projection(List.of(field), List.of()));
-    ExternalSorter sorter =
-        new ExternalSorter(environment.context(), new TupleOrder(List.of(key)), count);
+    ExternalSorter<@Nullable Object[]> sorter =
+        environment.context().createSorter(new TupleOrder(List.of(key)), count);
     environment
         .reader()
         .scan(scan)

@@ -35,7 +35,7 @@ class RecordSpoolTest {
   @Test
   void refusesDamagedChunk() throws IOException {
     try (RecordSpool spool = createSpool(100)) {
-      spool.getChannel().write(ByteBuffer.allocate(1), 3);
+      spool.getFile().getChannel().write(ByteBuffer.allocate(1), 11);
       assertThatIOException()
           .isThrownBy(() -> spool.openReader().readRecord(ByteReader::readVarInt))
           .withMessageContaining("does not match its checksum");

@@ -4,17 +4,11 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.value.Values;
+import io.docfed.storage.RecordFile;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,12 +18,11 @@ import java.util.stream.IntStream;
  * twice with little heap.
  *
  * <p>A document is its import position, then for each row its view number plus one and its {@link
- * RowCodec} bytes, then 0. The file frames it in chunks that end between rows. Each follows its
- * length and its CRC-32C.
+ * RowCodec} bytes, then 0. The file holds it in records that end between rows.
  */
 final class DocumentSpool implements AutoCloseable {
   private static final int CHUNK_BYTES = 1 << 16;
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
   private static final int BUFFER_BYTES = 1 << 18;
   private static final int HEAP_BYTES_PER_DOCUMENT = 20;
   private static final int HEAP_BYTES_PER_STRING = 48;
@@ -43,26 +36,19 @@ final class DocumentSpool implements AutoCloseable {
   }
 
   private final Path path;
-  private final FileChannel channel;
+  private final RecordFile file;
   private final ByteWriter buffer = new ByteWriter();
   private final LongArrayList numericIds = new LongArrayList();
   private final List<String> textIds = new ArrayList<>();
   private final LongArrayList offsets = new LongArrayList();
-  private long flushedBytes;
+
   private long heapBytes;
-  private int chunkStart;
-  private int maxChunkLength;
+
   private boolean ascending = true;
 
   DocumentSpool(Path path) throws IOException {
     this.path = path;
-    channel =
-        FileChannel.open(
-            path,
-            StandardOpenOption.CREATE_NEW,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+    file = new RecordFile(path, BUFFER_BYTES);
   }
 
   int getDocumentCount() {
@@ -70,7 +56,7 @@ final class DocumentSpool implements AutoCloseable {
   }
 
   long getByteCount() {
-    return flushedBytes + buffer.size();
+    return file.getByteCount() + buffer.size();
   }
 
   long getHeapBytes() {
@@ -88,15 +74,13 @@ final class DocumentSpool implements AutoCloseable {
     heapBytes += HEAP_BYTES_PER_DOCUMENT;
     ascending &= offsets.isEmpty() || compareIds(offsets.size() - 1, offsets.size()) < 0;
     offsets.add(getByteCount());
-    beginChunk();
     buffer.writeVarLong(importPosition);
   }
 
   /** Returns the output to which the caller appends the row. */
   ByteWriter beginRow(int viewNumber) throws IOException {
-    if (buffer.size() - chunkStart > CHUNK_BYTES) {
+    if (buffer.size() > CHUNK_BYTES) {
       endChunk();
-      beginChunk();
     }
     buffer.writeVarLong(viewNumber + 1L);
     return buffer;
@@ -122,43 +106,35 @@ final class DocumentSpool implements AutoCloseable {
   }
 
   void read(int[] order, Visitor visitor) throws IOException {
-    flush();
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, flushedBytes, arena);
-      for (int ordinal = 0; ordinal < order.length; ordinal++) {
-        long offset = offsets.getLong(order[ordinal]);
-        ByteReader input = readChunk(file, offset);
-        offset += HEADER_BYTES + input.getRemaining();
-        long importPosition = input.readVarLong();
-        for (int tag = input.readVarInt(); tag != 0; tag = input.readVarInt()) {
-          visitor.visitRow(ordinal, tag - 1, input);
-          if (input.getRemaining() == 0) {
-            input = readChunk(file, offset);
-            offset += HEADER_BYTES + input.getRemaining();
-          }
+    file.map();
+    for (int ordinal = 0; ordinal < order.length; ordinal++) {
+      long offset = offsets.getLong(order[ordinal]);
+      byte[] chunk = readChunk(offset);
+      ByteReader input = new ByteReader(chunk);
+      long importPosition = input.readVarLong();
+      for (int tag = input.readVarInt(); tag != 0; tag = input.readVarInt()) {
+        visitor.visitRow(ordinal, tag - 1, input);
+        if (input.getRemaining() == 0) {
+          offset = RecordFile.getNextOffset(offset, chunk);
+          chunk = readChunk(offset);
+          input = new ByteReader(chunk);
         }
-        visitor.endDocument(ordinal, getId(order[ordinal]), importPosition);
       }
+      visitor.endDocument(ordinal, getId(order[ordinal]), importPosition);
     }
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    file.close();
   }
 
-  private ByteReader readChunk(MemorySegment file, long offset) {
-    int length = file.get(SegmentFile.INT, offset);
-    long start = offset + HEADER_BYTES;
-    if (length > 0 && length <= Math.min(maxChunkLength, file.byteSize() - start)) {
-      byte[] array = buffer.reserve(length);
-      MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start, array, 0, length);
-      if (SegmentFile.computeChecksum(array, 0, length)
-          == file.get(SegmentFile.INT, offset + Integer.BYTES)) {
-        return new ByteReader(array, 0, length);
-      }
+  private byte[] readChunk(long offset) throws IOException {
+    try {
+      return file.read(offset);
+    } catch (RecordFile.CorruptRecordException _) {
+      throw new CorruptSegmentException(path, "the chunk at offset " + offset);
     }
-    throw new CorruptSegmentException(path, "the chunk at offset " + offset);
   }
 
   private DocumentId getId(int number) {
@@ -173,30 +149,8 @@ final class DocumentSpool implements AutoCloseable {
         : Values.compareStrings(textIds.get(left), textIds.get(right));
   }
 
-  private void beginChunk() {
-    buffer.reserve(HEADER_BYTES);
-    buffer.setSize(buffer.size() + HEADER_BYTES);
-    chunkStart = buffer.size();
-  }
-
   private void endChunk() throws IOException {
-    int length = buffer.size() - chunkStart;
-    maxChunkLength = Math.max(maxChunkLength, length);
-    ByteBuffer.wrap(buffer.getArray(), chunkStart - HEADER_BYTES, HEADER_BYTES)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .putInt(length)
-        .putInt(SegmentFile.computeChecksum(buffer.getArray(), chunkStart, length));
-    if (buffer.size() >= BUFFER_BYTES) {
-      flush();
-    }
-  }
-
-  private void flush() throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(buffer.getArray(), 0, buffer.size());
-    while (bytes.hasRemaining()) {
-      channel.write(bytes);
-    }
-    flushedBytes += buffer.size();
+    file.append(buffer.getArray(), buffer.size());
     buffer.setSize(0);
   }
 }

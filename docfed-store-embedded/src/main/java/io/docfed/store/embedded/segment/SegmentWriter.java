@@ -5,6 +5,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.storage.DurableFiles;
+import io.docfed.storage.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +61,7 @@ public final class SegmentWriter implements AutoCloseable {
   /** The document needs at least one row, and each view's rows must follow in key order. */
   public void beginDocument(DocumentId id, long importPosition) throws IOException {
     if (spool == null) {
-      spool = new DocumentSpool(directory.resolve(UUID.randomUUID() + ".spool"));
+      spool = new DocumentSpool(RecordFile.createPath(directory));
       nextSpaceCheckBytes = SPACE_CHECK_INTERVAL_BYTES;
       initialFreeBytes = directory.toFile().getUsableSpace();
     }
