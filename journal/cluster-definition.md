@@ -43,3 +43,32 @@ A vote is *unconditional* if it depends only on the definition and on a database
 - **D7** A position in a row, a collection's index and a shard's name never get another meaning.
 
 A node that missed versions loads only the newest one, and replays older commits under it, which D7 allows.
+
+## How a node switches
+
+| Node | Option | Outcome |
+|---|---|---|
+| Source | Swap the schema inside the running store | Not built. Every store and cache would need a second, mutable state. |
+| Source | Close and reopen the store in the same process | Chosen. The socket stays, running calls are cancelled and queued again, and new ones wait up to 6 s. A node whose shard is unaffected only advances its version. |
+| Mediator | Restart the process | The earlier procedure. It loses connections and compiled code. |
+| Mediator | One runtime for each version | Chosen. The new one takes over the unchanged views from the old one. |
+
+A managed database may already have values in an added column, or rows in a wider view. Their checksum must be in the log before a write changes them. Recording it during validation would break D2, and was the cause of several bugs with withdrawn edits. So the node records it after the activation, and holds that shard's writes meanwhile.
+
+An added node runs under the proposal, so that it can copy its shard and vote. It marks its directory with the proposal, and empties it if another one is activated.
+
+## Fields
+
+Rows are stored by position, so the position is the field's id. The alternative, an `id:` for each field in the file, makes every operator maintain numbers. Instead the planner matches names against the active version, takes renames from `renamed`, and appends the resulting layout to the stored text as a comment. So the stored text alone rebuilds the federation, also in a backup. A drop beside an addition of the same kind is refused, because a forgotten `renamed` would discard a column.
+
+## Local settings
+
+Replicas of a managed source need different databases, so a node's own file overrides the connection options. A plain override made `apply` unable to change a URL on machines with an old file. So an override counts only if no earlier version had that value.
+
+## Migration
+
+The first process that finds no definition writes its files as version 1, after comparing them with the records of the earlier release. An edit that was pending at the upgrade is refused, because nothing would validate it.
+
+## Checks
+
+`ChangeSimulationTest` runs the command's state machine and the nodes' admission rule with 200 seeds, with crashes and lost and repeated messages, and catches three injected defects. `DefinitionTest` applies every kind of change while three clients amend and search through two mediators, and accepts no failed request.

@@ -21,12 +21,10 @@ A lookup without an id range still asks every range in its first round.
 
 ## Adding a range without a wrong answer
 
-The danger is a row in an old shard whose id the new layout assigns to a new one. A mediator that has not restarted yet can write one at any time.
+The danger is a row in an old shard whose id the new layout assigns to a new one.
 
 - **Restarting the old source nodes first**, so that they refuse such ids, needs no protocol. It is an outage for each shard with one replica, 88 times.
-- **A command for the operator** can be forgotten, and the result would be silently missing rows.
-- **Activation by the new nodes** was built. They answer nothing until the log's metadata says that the range is active, so a mediator with the new layout fails rather than errs.
+- **Activation by the new nodes**, through a reservation in the log's metadata, was built first. A mediator with the old file had to be stopped by a check before every write.
+- **A version of the [cluster definition](cluster-definition.md)** replaced it. The command checks that no document has an id of the range, and the log refuses the version if a document was created after that check.
 
-The first shard's node reserves the range in the metadata, which every mediator has read before it computes a write. It then commits an empty import, because the log rejects whatever was read before an import.
-Only then does it check that no document has an id of the range. Checking before the import is not enough: an update can add a document's first rows to an old shard in between.
-The check asks the header's sources, because the source itself may accept no scan, and it reads the log back to the horizon, because an older snapshot still shows a dropped document.
+The check asks the header's sources, and the source's own shards, which may hold rows without a header. It reads the log back to the horizon, because an older snapshot still shows a dropped document.

@@ -16,4 +16,4 @@
 
 **Cost.** After a forced mapping with other names, two passes over the shard's commits, and a history read, a fetch and a trial for each amended document. Not measured.
 
-**Limits.** Without the force, both files are still refused, which is the known issue `known/two-shards-pending-mapping`. No fix was attempted. The comparison would have to excuse exactly the values that amendments have written, and `cluster up` compares without the commit log. As after forced rows, imports are not repeated. The first tests of this fix failed on [forced-table-needs-release](forced-table-needs-release.md). Databases of earlier releases needed [another fix](earlier-database-has-no-mapping.md).
+**Since then.** A mapping is part of the [cluster definition](../cluster-definition.md), so all shards switch at one commit, and no node writes with a pending one. `MappingEditTest.shardsNeverWriteWithDifferentMappings` replaces the tests above.

@@ -114,13 +114,9 @@ final class DemoCommand implements Callable<Integer> {
     boolean isNew = previous == null;
     int port = LocalLayout.choosePort(requestedPort, previous);
     try (DemoDatabases databases = new DemoDatabases(path, port + LocalLayout.DATABASE_OFFSET);
-        LocalCluster cluster =
-            LocalCluster.configure(
-                path,
-                startDatabases(databases, previous),
-                new LocalLayout(port, null, null, null, null, null, null));
+        LocalCluster cluster = openCluster(databases, isNew, port);
         ClusterStartup startup = new ClusterStartup(cluster)) {
-      startup.startNodes(cluster.getLocalNodes(), true);
+      startup.startNodes(cluster, cluster.getLocalNodes(), true);
       NodeConfig mediator = cluster.getConfig().getNodes(Topology.Role.MEDIATOR).getFirst();
       try (MediatorClient client =
           cluster.getConfig().createClient(mediator, cluster.getDirectory().readAdminToken())) {
@@ -157,13 +153,20 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   /** Rows that an external store already held have no commit, so snapshot 0 is not enough. */
-  /** Returns the federation file, which names the servers' ports and credentials. */
-  private String startDatabases(DemoDatabases databases, @Nullable ClusterConfig previous)
+  private LocalCluster openCluster(DemoDatabases databases, boolean isNew, int port)
       throws IOException, InterruptedException {
-    if (previous != null) {
+    if (!isNew) {
       databases.restart();
-      return previous.federationText();
+      return LocalCluster.openOnPort(path, port);
     }
+    return LocalCluster.create(
+        path,
+        createDatabases(databases),
+        new LocalLayout(port, null, null, null, null, null, null));
+  }
+
+  /** Returns the federation file, which names the servers' ports and credentials. */
+  private String createDatabases(DemoDatabases databases) throws IOException, InterruptedException {
     String federationText =
         Resources.toString(
             Resources.getResource("examples/customs/federation.yaml"), StandardCharsets.UTF_8);

@@ -76,7 +76,7 @@ final class ImportCommand implements Callable<Integer> {
     if (files.isEmpty() == (dossierCount == null)) {
       throw new CommandException("pass either files or --generate");
     }
-    try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
+    try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
       if (dossierCount != null) {
         new ClusterImport(cluster).importGenerated(seed, dossierCount);
       } else {

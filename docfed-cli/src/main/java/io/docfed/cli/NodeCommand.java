@@ -6,6 +6,7 @@ import io.docfed.cli.cluster.JvmOptions;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.RunningNode;
+import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -51,12 +52,14 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterConfig config = ClusterConfig.load(configFile);
+    ClusterConfig config = ClusterConfig.loadWithoutFederation(configFile);
+    if (config.getNode(name).getRole() != Topology.Role.COMMIT_LOG) {
+      config = ClusterConfig.load(configFile);
+    }
     if (printsJvmOptions) {
       NodeConfig node = config.getNode(name);
       int localNodeCount = config.listNodesOnHost(node.node().host()).size();
-      System.out.println(
-          String.join(" ", JvmOptions.listOptions(node, config.federation(), localNodeCount)));
+      System.out.println(String.join(" ", JvmOptions.listOptions(node, config, localNodeCount)));
       return 0;
     }
     // Netty otherwise takes a stack trace for every 128th buffer: 0.8% of a mediator with TLS.

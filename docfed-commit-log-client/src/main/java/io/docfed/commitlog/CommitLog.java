@@ -260,16 +260,10 @@ public interface CommitLog extends AutoCloseable {
   Map<String, byte[]> readMetadata(Deadline deadline);
 
   /**
-   * Returns the map that this client read last, without blocking. With a {@linkplain
-   * #setMetadataCheck check}, it is at least as new as every head that was returned.
+   * Returns the map that this client read last, without blocking. Unless the client is a follower,
+   * it is at least as new as every head that was returned.
    */
   Map<String, byte[]> getKnownMetadata();
-
-  /**
-   * Makes {@link #readHead} throw whatever {@code check} throws for the current metadata. The check
-   * runs only until it has passed for one {@link LogHead#metadataVersion}.
-   */
-  void setMetadataCheck(Consumer<Map<String, byte[]>> check);
 
   @Override
   void close();

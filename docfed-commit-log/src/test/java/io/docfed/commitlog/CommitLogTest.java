@@ -329,26 +329,6 @@ class CommitLogTest {
   }
 
   @Test
-  void metadataCheckRunsUntilItPassesForEachVersion() {
-    AtomicLong checkCount = new AtomicLong();
-    log.setMetadataCheck(
-        metadata -> {
-          checkCount.incrementAndGet();
-          if (metadata.containsKey("b")) {
-            throw new IllegalStateException("b is set");
-          }
-        });
-    log.putMetadata("a", new byte[0], NO_DEADLINE);
-    assertThat(log.readHead(NO_DEADLINE).metadataVersion()).isEqualTo(1);
-    assertThat(log.readHead(NO_DEADLINE).metadataVersion()).isEqualTo(1);
-    assertThat(checkCount).hasValue(1);
-
-    log.putMetadata("b", new byte[0], NO_DEADLINE);
-    assertThatThrownBy(() -> log.readHead(NO_DEADLINE)).hasMessage("b is set");
-    assertThatThrownBy(() -> log.resolveSnapshot(0, NO_DEADLINE)).hasMessage("b is set");
-  }
-
-  @Test
   void metadataUpdateRunsAgainAfterAConcurrentWrite() {
     log.putMetadata("a", new byte[] {1}, NO_DEADLINE);
     log.updateMetadata(

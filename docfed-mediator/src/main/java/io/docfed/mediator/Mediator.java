@@ -19,8 +19,6 @@ import io.docfed.rpc.Routes;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.VersionFloor;
-import io.docfed.source.client.ViewPoll;
-import io.docfed.source.client.ViewRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,7 +59,7 @@ public final class Mediator implements AutoCloseable {
     this.federation = federation;
     this.commitLog = commitLog;
     this.sources = sources;
-    ViewRegistry.installCheck(commitLog, federation);
+
     temporaryDirectory = Files.createDirectories(settings.temporaryDirectory());
     MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     reader = VersionOverlay.wrap(federation, sources.reader(), commitLog);
@@ -128,7 +126,7 @@ public final class Mediator implements AutoCloseable {
   public Routes createPeerRoutes(AdmissionController admission) {
     Routes routes = new Routes();
     amendments.addRoutes(routes, admission);
-    ViewPoll.addMediatorRoutes(routes, federation, commitLog);
+
     return routes;
   }
 

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The time limit and cancellation signal of one request. Thread-safe; uses the monotonic clock. */
@@ -42,6 +44,13 @@ public final class Deadline {
 
   public boolean isExpired() {
     return getRemainingNanos() == 0;
+  }
+
+  /** Tests the condition every millisecond, until it holds or this deadline ends. */
+  public void pollUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean() && !isExpired()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
   }
 
   public boolean isCancelled() {

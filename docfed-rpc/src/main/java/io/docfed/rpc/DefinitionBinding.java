@@ -11,16 +11,28 @@ public final class DefinitionBinding {
   public static final long UNBOUND_VERSION = 0;
 
   private final Runnable changeListener;
+  private final long oldestSnapshot;
   private volatile long version;
+  private volatile long reportedVersion;
 
-  /** The changeListener runs whenever a client meets another version, and must not block. */
-  public DefinitionBinding(long version, Runnable changeListener) {
+  /**
+   * Creates a binding.
+   *
+   * @param oldestSnapshot the clients refuse an earlier one as expired
+   * @param changeListener runs whenever a client meets another version, and must not block
+   */
+  public DefinitionBinding(long version, long oldestSnapshot, Runnable changeListener) {
     this.version = version;
+    this.oldestSnapshot = oldestSnapshot;
     this.changeListener = changeListener;
   }
 
+  public long getOldestSnapshot() {
+    return oldestSnapshot;
+  }
+
   public static DefinitionBinding of(long version) {
-    return new DefinitionBinding(version, () -> {});
+    return new DefinitionBinding(version, 0, () -> {});
   }
 
   public long getVersion() {
@@ -41,12 +53,18 @@ public final class DefinitionBinding {
   /** Throws a {@link DefinitionChangedException} unless this {@link #covers} activeVersion. */
   public void checkCovers(long activeVersion) {
     if (!covers(activeVersion)) {
-      reportChange();
+      reportChange(activeVersion);
       throw new DefinitionChangedException(version, activeVersion);
     }
   }
 
-  public void reportChange() {
+  /** Returns whether a client has met a later version. */
+  public boolean isOutdated() {
+    return !covers(reportedVersion);
+  }
+
+  public void reportChange(long activeVersion) {
+    reportedVersion = activeVersion;
     changeListener.run();
   }
 }

@@ -1,18 +1,25 @@
 package io.docfed.server;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Closer;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.NodeDefinition;
+import io.docfed.definition.host.CallAdmission;
+import io.docfed.definition.host.DefinitionHost;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
-import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
-import io.docfed.rpc.RpcServer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.server.runtime.ClusterMonitor;
+import io.docfed.server.runtime.DefinitionStatus;
 import io.docfed.server.runtime.MediatorRuntime;
 import io.docfed.server.runtime.RuntimeHolder;
 import io.docfed.source.client.RemoteSources;
@@ -23,103 +30,217 @@ import io.docfed.view.node.MediatorViews;
 import io.docfed.view.query.ViewPlanner;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One running mediator: its connections to the cluster, its services and its client protocols. */
+/**
+ * One running mediator. Its client protocols, accounts and admission last as long as the process.
+ * Each version of the definition gets a {@link MediatorRuntime} with its own connections, which is
+ * closed after the last request that may use it.
+ */
 public final class MediatorNode implements AutoCloseable {
-  private final Closer resources;
-  private final Mediator mediator;
-  private final ClientServer server;
+  private static final Logger LOG = LoggerFactory.getLogger(MediatorNode.class);
 
-  private MediatorNode(Closer resources, Mediator mediator, ClientServer server) {
-    this.resources = resources;
-    this.mediator = mediator;
-    this.server = server;
+  /** How long requests wait for a new runtime's views, instead of all going to the sources. */
+  private static final Duration VIEW_TIMEOUT = Duration.ofMillis(750);
+
+  /** Covers the amendments that other mediators have forwarded, which are not requests here. */
+  private static final Duration MIN_RETIREMENT_TIME = Duration.ofSeconds(10);
+
+  private record OpenRuntime(long version, MediatorViews views, Closer resources) {}
+
+  private record RetiredRuntime(Closer resources, long retirementNanos) {}
+
+  private final DefinitionHost.Bootstrap bootstrap;
+  private final Path directory;
+  private final UnaryOperator<CommitLog> logDecorator;
+  private final DefinitionHost host;
+  private final AdmissionController admission;
+  private final RuntimeHolder runtimes = new RuntimeHolder();
+  private final Deque<RetiredRuntime> retired = new ArrayDeque<>();
+  private @Nullable ClientServer server;
+  private @Nullable OpenRuntime current;
+
+  private MediatorNode(
+      DefinitionHost.Bootstrap bootstrap,
+      Path directory,
+      MediatorSettings settings,
+      UnaryOperator<CommitLog> logDecorator) {
+    this.bootstrap = bootstrap;
+    this.directory = directory;
+    this.logDecorator = logDecorator;
+    host =
+        new DefinitionHost(
+            bootstrap, Math.max(1, Runtime.getRuntime().availableProcessors() / 8), _ -> false);
+    admission =
+        new AdmissionController(settings.options().limits(), host.getTransport()::hasStalledPeer);
   }
 
   /**
-   * Starts to listen. The node becomes ready once it reaches the commit log, and its stored views
+   * Starts to listen. The node becomes ready once it has read the definition, and its stored views
    * have caught up.
    *
-   * @param logFactory returns the log that the node uses and finally closes
+   * @param logDecorator returns the log that a runtime uses instead of its own
    */
   public static MediatorNode start(
-      Federation federation,
-      Topology topology,
-      String nodeName,
-      Credentials credentials,
+      DefinitionHost.Bootstrap bootstrap,
       Path directory,
       MediatorSettings settings,
-      Function<Transport, CommitLog> logFactory)
+      UnaryOperator<CommitLog> logDecorator)
       throws IOException {
-    Closer resources = Closer.create();
+    MediatorNode node = new MediatorNode(bootstrap, directory, settings, logDecorator);
     try {
-      Transport transport =
-          new Transport(credentials, Math.max(1, Runtime.getRuntime().availableProcessors() / 8));
-      resources.register(transport::close);
-      CommitLog commitLog = logFactory.apply(transport);
-      resources.register(commitLog::close);
-      RemoteSources sources = new RemoteSources(federation, topology, transport);
-      resources.register(sources::close);
-      for (String obsolete : List.of("cache", "workload-profile")) {
+      for (String obsolete : List.of("cache", "workload-profile", "tmp")) {
         DurableFiles.deleteDirectory(directory.resolve(obsolete));
       }
-      MediatorViews views =
-          new MediatorViews(
-              new ViewEnvironment(federation, sources, commitLog),
-              topology,
-              nodeName,
-              transport,
-              directory.resolve("views"),
-              BuildSettings.createDefault(),
-              null);
-      resources.register(views::close);
-      Mediator mediator =
-          new Mediator(
-              federation,
-              commitLog,
-              new Mediator.Sources(
-                  sources, sources, new ViewPlanner(federation, views.getHost(), views)),
-              AmendmentCoordinator.Peers.connect(topology, nodeName, transport),
-              new Mediator.Settings(credentials.deriveKey("cursor"), directory.resolve("tmp")));
-      resources.register(mediator::close);
-      AdmissionController admission =
-          new AdmissionController(settings.options().limits(), transport::hasStalledPeer);
-      Routes routes = mediator.createPeerRoutes(admission);
-      views.getHost().addRoutes(routes);
-      RpcServer peerServer = transport.listen(topology.getNode(nodeName), routes);
-      resources.register(peerServer::close);
-      List<Peer> sourcePeers =
-          topology.getNodes(Topology.Role.SOURCE).stream().map(transport::connect).toList();
-      RuntimeHolder runtimes = new RuntimeHolder();
-      runtimes.publish(
-          new MediatorRuntime(
-              mediator, new ClusterMonitor(federation, commitLog, sourcePeers), views));
-      ClientServer server = new ClientServer(runtimes, commitLog, settings, admission, directory);
-      resources.register(server::close);
-      return new MediatorNode(resources, mediator, server);
+      node.server =
+          new ClientServer(
+              node.runtimes,
+              node.host.getDefinitions().getCommitLog(),
+              settings,
+              node.admission,
+              directory);
+      node.host.start(new Routes(), node::switchTo);
     } catch (IOException | RuntimeException e) {
-      resources.close();
+      node.close();
       throw e;
     }
+    return node;
   }
 
   public boolean isReady() {
-    return server.isHealthy();
+    return requireNonNull(server).isHealthy();
   }
 
-  public Mediator getMediator() {
-    return mediator;
+  /** Returns a future that completes once the node has stopped permanently. */
+  public CompletableFuture<IOException> getFailure() {
+    return host.getFailure();
   }
 
-  public ClientServer getServer() {
-    return server;
+  private boolean switchTo(NodeDefinition definition) throws IOException {
+    OpenRuntime previous = current;
+    if (previous == null || previous.version() != definition.getVersion()) {
+      Closer resources = Closer.create();
+      try {
+        current = openRuntime(definition, previous == null ? null : previous.views(), resources);
+      } catch (IOException | RuntimeException e) {
+        resources.close();
+        throw e;
+      }
+      if (previous != null) {
+        retired.add(new RetiredRuntime(previous.resources(), System.nanoTime()));
+      }
+      LOG.info(
+          "Node {} runs version {} of the cluster definition",
+          bootstrap.nodeName(),
+          definition.getVersion());
+    }
+    while (!retired.isEmpty() && isUnused(retired.getFirst())) {
+      retired.removeFirst().resources().close();
+    }
+    return true;
+  }
+
+  private boolean isUnused(RetiredRuntime runtime) {
+    return System.nanoTime() - runtime.retirementNanos() > MIN_RETIREMENT_TIME.toNanos()
+        && !requireNonNull(server).hasRequestBefore(runtime.retirementNanos());
+  }
+
+  private OpenRuntime openRuntime(
+      NodeDefinition definition, @Nullable MediatorViews previousViews, Closer resources)
+      throws IOException {
+    Federation federation = definition.federation();
+    Topology topology = getTopology(definition);
+    ClusterDefinition.History history = definition.definition().history();
+    Transport transport = host.bindTransport(definition.getVersion(), history.oldestSnapshot());
+    resources.register(transport::close);
+    CommitLog commitLog = logDecorator.apply(CommitLogs.connect(federation, topology, transport));
+    resources.register(commitLog::close);
+    // The last step that can fail and be repeated: the next ones stop the previous views.
+    commitLog.readHead(host.getLifetime());
+    RemoteSources sources = new RemoteSources(federation, topology, transport);
+    resources.register(sources::close);
+
+    MediatorViews views =
+        new MediatorViews(
+            new ViewEnvironment(federation, sources, commitLog),
+            topology,
+            bootstrap.nodeName(),
+            transport,
+            directory.resolve("views"),
+            BuildSettings.createDefault(),
+            previousViews);
+    resources.register(views::close);
+    Path temporaryDirectory =
+        directory.resolve("tmp").resolve("version-" + definition.getVersion());
+    resources.register(() -> DurableFiles.deleteDirectory(temporaryDirectory));
+    Mediator mediator =
+        new Mediator(
+            federation,
+            commitLog,
+            new Mediator.Sources(
+                sources, sources, new ViewPlanner(federation, views.getHost(), views)),
+            AmendmentCoordinator.Peers.connect(topology, bootstrap.nodeName(), transport),
+            new Mediator.Settings(bootstrap.credentials().deriveKey("cursor"), temporaryDirectory));
+    resources.register(mediator::close);
+    Routes routes = mediator.createPeerRoutes(admission);
+    views.getHost().addRoutes(routes);
+    List<Peer> sourcePeers =
+        topology.getNodes(Topology.Role.SOURCE).stream().map(transport::connect).toList();
+
+    if (previousViews != null) {
+      Deadline.after(VIEW_TIMEOUT).pollUntil(views::isReady);
+    }
+    runtimes.publish(
+        new MediatorRuntime(
+            mediator,
+            new ClusterMonitor(federation, commitLog, sourcePeers),
+            views,
+            DefinitionStatus.createMonitor(host.getDefinitions(), definition.definition())));
+    host.getGate()
+        .open(
+            new CallAdmission(
+                definition.getVersion(),
+                history.oldestCompatibleVersion(),
+                CallAdmission.Phase.OPEN),
+            routes);
+    return new OpenRuntime(definition.getVersion(), views, resources);
+  }
+
+  /**
+   * A mediator stores nothing that others rely on, so it serves even if the definition lacks it.
+   */
+  private Topology getTopology(NodeDefinition definition) {
+    return definition.definition().findNode(bootstrap.nodeName()) != null
+        ? definition.topology()
+        : new Topology(
+            Stream.concat(definition.topology().nodes().stream(), Stream.of(bootstrap.getNode()))
+                .toList());
   }
 
   /** Drains the clients, then stops. */
   @Override
   public void close() throws IOException {
-    resources.close();
+    try (host;
+        Closer resources = Closer.create()) {
+      // Requests that drain may still need the next version.
+      if (server != null) {
+        server.close();
+      }
+      host.stopFollowing();
+      host.getGate().close("it is stopping");
+      if (current != null) {
+        resources.register(current.resources());
+      }
+      retired.forEach(runtime -> resources.register(runtime.resources()));
+    }
   }
 }

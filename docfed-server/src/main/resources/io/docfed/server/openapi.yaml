@@ -596,7 +596,7 @@ components:
                       additionalProperties: {$ref: "#/components/schemas/Names"}
     Cluster:
       type: object
-      required: [snapshot, source_nodes]
+      required: [snapshot, definition, source_nodes]
       properties:
         snapshot: {type: [integer, "null"]}
         live_sources:
@@ -612,6 +612,18 @@ components:
               lag_ms: {type: [integer, "null"]}
               retained_wal_bytes: {type: [integer, "null"]}
               invalid_row_count: {type: [integer, "null"]}
+        definition:
+          type: object
+          required: [version, activated_at, steps, pending]
+          description: The active version of the cluster definition. Only an administrator gets steps.
+          properties:
+            version: {type: integer}
+            activated_at: {type: string, format: date-time}
+            steps: {type: array, items: {type: string}}
+            pending:
+              type: [object, "null"]
+              required: [version, started_at, steps]
+              description: The change in progress.
         source_nodes:
           type: array
           items:

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.docfed.server.json.Json;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -280,17 +279,6 @@ class PostgresJdbcTest extends JdbcTestBase {
     assertThat(statement.getWarnings().getMessage()).contains("partial", "south");
     execute("RESET allow_partial");
     assertFails(sql, "HV00N", "south");
-  }
-
-  @Test
-  void anOutdatedMediatorHintsAtARestartAndNotAtAllowPartial() throws IOException, SQLException {
-    try (TestCluster outdated = new TestCluster(directory.resolve("outdated"));
-        Connection session = outdated.connectJdbc(TestCluster.ADMIN_TOKEN, "")) {
-      outdated.registerUnknownSource();
-      assertThatThrownBy(() -> session.createStatement().execute("SELECT count(*) FROM orders"))
-          .hasMessageContaining("Hint: Connect to another mediator")
-          .hasMessageNotContaining("allow_partial");
-    }
   }
 
   @Test

@@ -13,7 +13,6 @@ import io.docfed.mediator.Mediator;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.search.ViewAccess;
-import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
@@ -27,12 +26,12 @@ import io.docfed.rpc.Transport;
 import io.docfed.server.auth.Tokens;
 import io.docfed.server.json.Json;
 import io.docfed.server.runtime.ClusterMonitor;
+import io.docfed.server.runtime.DefinitionStatus;
 import io.docfed.server.runtime.MediatorRuntime;
 import io.docfed.server.runtime.RuntimeHolder;
 import io.docfed.source.client.RemoteSources;
-import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.node.SourceNode;
-import io.docfed.source.wire.SourceViews;
+import io.docfed.source.node.definition.SourceHistory;
 import io.docfed.testing.TestPorts;
 import io.docfed.view.node.ViewMonitor;
 import java.io.IOException;
@@ -131,14 +130,16 @@ final class TestCluster implements AutoCloseable {
     }
     Topology topology = new Topology(nodes);
     for (Topology.Node node : nodes) {
+      Transport own = new Transport(credentials, 1);
       SourceNode started =
-          SourceNode.start(
-              federation,
-              topology,
-              node.name(),
-              credentials,
+          SourceNode.open(
+              new SourceNode.Placement(federation, topology, node.name()),
+              SourceHistory.NONE,
+              0,
               Files.createDirectories(directory.resolve(node.name())),
-              _ -> log);
+              own,
+              log);
+      var _ = own.listen(node, started.getRoutes());
       resources.register(started::close);
       await().until(started::isReady);
     }
@@ -188,7 +189,8 @@ final class TestCluster implements AutoCloseable {
         new MediatorRuntime(
             mediator,
             new ClusterMonitor(federation, mediator.commitLog(), sourcePeers),
-            ViewMonitor.NONE));
+            ViewMonitor.NONE,
+            () -> new DefinitionStatus(1, Instant.EPOCH.toString(), List.of(), null)));
     ClientServer started =
         new ClientServer(
             runtimes,
@@ -209,13 +211,6 @@ final class TestCluster implements AutoCloseable {
     } catch (InvocationTargetException e) {
       throw e.getCause();
     }
-  }
-
-  /** Registers the view of a source that the mediators' federation file lacks. Irreversible. */
-  void registerUnknownSource() {
-    Source source =
-        FederationLoader.parse(FEDERATION.replace(" quality:", " added:")).findSource("added");
-    ViewRegistry.registerViews(log, SourceViews.of(source), Deadline.createUnlimited());
   }
 
   Path getNextMediatorDirectory() {

@@ -1,14 +1,13 @@
 package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
-import io.docfed.cli.node.ClusterConfig;
-import io.docfed.cli.node.ClusterConnection;
 import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;
@@ -20,10 +19,7 @@ import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.Rebaselines;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.AutoClose;
@@ -37,7 +33,7 @@ class AdoptionTest {
   private static final String FIRST = "north-s0-r0";
   private static final String SECOND = "north-s0-r1";
   private static final String DIFFERENCE = "did not begin with the rows";
-  private static final String NO_MEDIATOR = "once it reaches a mediator";
+
   private static final String STALE_UPDATE = "UPDATE orders SET reference = 'old' WHERE id = 2";
   private static final String TRUNCATION = "TRUNCATE orders";
 
@@ -132,11 +128,10 @@ class AdoptionTest {
     settings.putObject("mediator").put("warm_up_ms", 100);
     try (LocalFederation federation =
         LocalFederation.startBeforeEdit(original, config, 1, settings)) {
-      federation.restartNodes(config, "south-s0-r0", "mediator-1");
-      startOnCopy(federation, SECOND, TRUNCATION);
-      assertWaiting(federation, SECOND, FIRST + " does not answer");
+      startNewNodeOnCopy(federation, SECOND, TRUNCATION);
+      startNewNodeOnCopy(federation, FIRST, "SELECT");
+      federation.applyDefinition(config);
 
-      startOnCopy(federation, FIRST, "SELECT");
       assertAccepted(federation, FIRST);
       assertAccepted(federation, SECOND);
       eraseNode(federation, FIRST);
@@ -172,7 +167,7 @@ class AdoptionTest {
       config
           .withObject("/sources/north")
           .put("view", "SELECT id, region, reference, lines, notes FROM orders WHERE region = 'N'");
-      restartWithEdit(federation);
+      federation.applyDefinition(config);
       Polling.waitUntil(
           "a replica is refused",
           () ->
@@ -206,23 +201,11 @@ class AdoptionTest {
             "view", "SELECT id, region, reference, clerk, lines FROM orders WHERE region = 'N'");
       }
       north.put("read_only", false);
-      restartWithEdit(federation);
+      federation.applyDefinition(config);
       JsonNode create = Json.parse("{\"create\": {\"region\": \"N\", \"reference\": \"a\"}}");
-      Polling.waitUntil(
-          "the edit takes effect",
-          () -> federation.getClient(0).sendAmendment("orders", 1, create).status() == 200);
+      federation.getClient(0).waitUntilSourcesAreReachable();
+      federation.getClient(0).sendAmendment("orders", 1, create).requireSuccess();
     }
-  }
-
-  /** Restarts both replicas on their first databases, and then the mediator. */
-  private void restartWithEdit(LocalFederation federation) throws Exception {
-    List<String> nodes = List.of(FIRST, SECOND);
-    for (String node : nodes) {
-      Map<String, Object> options = server.getStoreOptions("copy" + nodes.indexOf(node));
-      config.withObject("/sources/north/store").set("options", Json.MAPPER.valueToTree(options));
-      federation.restartNodes(config, node);
-    }
-    federation.restartNodes(config, "mediator-1");
   }
 
   private void addSouthPartition() {
@@ -271,10 +254,9 @@ class AdoptionTest {
       server.execute("north", "ALTER TABLE orders ADD remark text DEFAULT random()");
     }
     try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
-      List<Map<String, Object>> options = new ArrayList<>();
+
       for (String node : List.of(FIRST, SECOND)) {
         startOnCopy(federation, node, "SELECT");
-        options.add(server.getStoreOptions("copy" + (databaseCount - 1)));
       }
       assertAccepted(federation, FIRST);
       assertAccepted(federation, SECOND);
@@ -286,16 +268,8 @@ class AdoptionTest {
       config
           .withObject("/sources/north")
           .put("view", "SELECT id, region, reference, clerk, lines FROM orders WHERE region = 'N'");
-      for (String node : List.of(FIRST, SECOND)) {
-        config
-            .withObject("/sources/north/store")
-            .set("options", Json.MAPPER.valueToTree(options.removeFirst()));
-        federation.restartNodes(config, node);
-      }
-      federation.restartNodes(config, "mediator-1");
-      Polling.waitUntil(
-          "the edit takes effect",
-          () -> federation.getClient(0).sendAmendment("orders", 2, create).status() == 200);
+      federation.applyDefinition(config);
+      federation.getClient(0).sendAmendment("orders", 2, create).requireSuccess();
 
       if (situation.equals("both replicas empty")) {
         eraseNode(federation, SECOND);
@@ -332,16 +306,12 @@ class AdoptionTest {
           .getClient(0)
           .sendPost("/v1/imports", "{\"id\": 4, \"region\": \"S\", \"reference\": \"south\"}")
           .requireSuccess();
-      federation.restartNode("south-s0-r0");
-      federation.restartNode("mediator-1");
-      federation
-          .getClusterFile()
-          .waitUntilReady(federation.getClusterFile().getNodes("mediator"), () -> {});
-      startOnCopy(federation, FIRST, "SELECT");
-      Polling.waitUntil(
-          "the node reports id 4", () -> getStatus(federation, FIRST).toString().contains("id 4"));
+      startNewNodeOnCopy(federation, FIRST, "SELECT");
+      assertThatThrownBy(() -> federation.applyDefinition(config)).hasMessageContaining("id 4");
 
-      startOnCopy(federation, FIRST, "UPDATE orders SET id = 5 WHERE id = 4");
+      federation.eraseNode(FIRST);
+      startNewNodeOnCopy(federation, FIRST, "UPDATE orders SET id = 5 WHERE id = 4");
+      federation.applyDefinition(config);
       waitForState(federation, FIRST, "ready");
       assertThat(queryOrders(federation).getColumn("reference"))
           .containsExactly("1", "2", "3", "south", "4");
@@ -349,7 +319,7 @@ class AdoptionTest {
   }
 
   @Test
-  void unattachedShardRefusesStaleDatabaseIfTheFirstShardHasOneReplica() throws Exception {
+  void addedShardRefusesStaleDatabaseIfTheFirstShardHasOneReplica() throws Exception {
     config.withObject("/sources/north").put("shards", 2);
     addSouthPartition();
     ObjectNode original = config.deepCopy();
@@ -360,33 +330,13 @@ class AdoptionTest {
     try (LocalFederation federation =
         LocalFederation.startBeforeEdit(original, config, 1, settings)) {
       federation.removeNode(SECOND);
-      federation.restartNodes(config, "south-s0-r0");
-      // No shard is attached while no mediator answers.
-      federation.stopNode("mediator-1");
       startNewNodeOnCopy(federation, FIRST, "SELECT");
       startNewNodeOnCopy(federation, "north-s1-r0", moveToSecondShard);
-      assertThat(awaitUnattachedReason(federation, "north-s1-r0")).contains(NO_MEDIATOR);
 
       startNewNodeOnCopy(federation, "north-s1-r1", STALE_UPDATE + "; " + moveToSecondShard);
 
-      assertThat(awaitUnattachedReason(federation, "north-s1-r1")).contains(DIFFERENCE);
+      assertThatThrownBy(() -> federation.applyDefinition(config)).hasMessageContaining(DIFFERENCE);
     }
-  }
-
-  /** Returns the reason that a node reports after comparing its rows, while no mediator runs. */
-  private static String awaitUnattachedReason(LocalFederation federation, String node)
-      throws Exception {
-    ClusterConfig cluster = ClusterConfig.load(federation.getClusterFile().path());
-    AtomicReference<String> reason = new AtomicReference<>("");
-    try (ClusterConnection connection = new ClusterConnection(cluster)) {
-      Polling.waitUntil(
-          node + " has compared its rows",
-          () -> {
-            reason.set(String.valueOf(connection.probeNode(cluster.getNode(node))));
-            return Stream.of(NO_MEDIATOR, DIFFERENCE).anyMatch(reason.get()::contains);
-          });
-    }
-    return reason.get();
   }
 
   @Test

@@ -37,17 +37,8 @@ class AppendedDefaultTest {
     try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
       federation.getClusterFile().importDocuments(List.of(createHeader(1).put("id", 1)));
       sendCreate(federation, 2, createHeader(2)).requireSuccess();
-      federation.restartNode(NODE);
-      federation.restartNode("mediator-1");
-      federation
-          .getClusterFile()
-          .waitUntilReady(federation.getClusterFile().getNodes("mediator"), () -> {});
-      Polling.waitUntil(
-          "the edit takes effect",
-          () ->
-              List.of(200, 409)
-                  .contains(
-                      sendCreate(federation, 3, createHeader(3).put("clerk", "bob")).status()));
+      federation.applyDefinition(edited);
+      sendCreate(federation, 3, createHeader(3).put("clerk", "bob")).requireSuccess();
 
       federation.eraseNode(NODE);
       server.execute(

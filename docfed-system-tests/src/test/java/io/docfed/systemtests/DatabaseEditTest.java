@@ -1,6 +1,7 @@
 package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,8 +9,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
-import io.docfed.cli.node.ClusterConfig;
-import io.docfed.cli.node.ClusterConnection;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;
@@ -78,13 +77,9 @@ class DatabaseEditTest {
             paris,
             editFields("{\"total\": {\"unit\": 0.01}}"),
             editFields("{\"state\": {\"codes\": {\"O\": \"OVERDUE\"}}}"))) {
-      federation.startNode(OFFICE_NODE, edited);
-      Polling.waitUntil(
-          "the node refuses " + edited,
-          () -> String.valueOf(probeOffice()).contains("the mapping of the managed source office"));
-      client.sendQuery(createSourceQuery()).requireError(503, "SOURCE_UNREACHABLE");
+      assertThatThrownBy(() -> federation.applyDefinition(edited))
+          .hasMessageContaining("the mapping of the managed source office");
     }
-    restartOffice(original);
     assertThat(client.sendQuery(createSourceQuery()).requireSuccess().get("rows"))
         .isEqualTo(expectedRows);
 
@@ -99,15 +94,12 @@ class DatabaseEditTest {
   void acceptsAnAddedCodeAndARenamedColumnButNoOtherColumn() throws Exception {
     execute("ALTER TABLE orders ALTER cost SET DEFAULT 0, ALTER cost SET NOT NULL");
     startCluster(original, 1);
-    federation.startNode(OFFICE_NODE, editFields("{\"total\": \"cost\"}"));
-    Polling.waitUntil(
-        "the node refuses the column", () -> String.valueOf(probeOffice()).contains("rows of"));
+    assertThatThrownBy(() -> federation.applyDefinition(editFields("{\"total\": \"cost\"}")))
+        .hasMessageContaining("rows of");
 
-    federation.stopSource("office");
     execute("ALTER TABLE orders RENAME total TO amount");
-    restartOffice(
+    federation.applyDefinition(
         editFields("{\"total\": \"amount\", \"state\": {\"codes\": {\"C\": \"CLOSED\"}}}"));
-
     client
         .sendAmendment("orders", 1, Json.parse("{\"set\": {\"state\": \"CLOSED\"}}"))
         .requireSuccess();
@@ -155,30 +147,22 @@ class DatabaseEditTest {
       versions.add(insertItem(client, number, null).requireSuccess().get("version").asText());
     }
 
-    federation.restartNodes(original, "mediator-1");
+    federation.applyDefinition(original);
     assertThat(client.getDocument("orders", 1).requireSuccess().get("_version").asText())
         .isEqualTo(versions.getLast());
-    restartOffice(original);
-    client.getDocument("orders", 1).requireError(503, "SOURCE_UNREACHABLE");
     assertThat(
             client
                 .sendQuery("SELECT count(*) AS n FROM orders WHERE state = 'OPEN'")
                 .getColumn("n"))
         .containsExactly("2");
-    federation.restartNodes(original, "mediator-2");
-    Polling.waitUntil(
-        "the source is managed", () -> client.getDocument("orders", 1).status() == 200);
     client.waitUntilViewsAreBuilt();
 
     assertThat(client.sendQuery("SELECT _version FROM orders WHERE id = 1").getColumn("_version"))
         .containsExactly(versions.getLast());
     insertItem(client, 4, "1").requireError(409, "VERSION_CONFLICT");
     insertItem(client, 4, versions.getLast()).requireSuccess();
-    federation.restartNodes(original, "mediator-1");
-    federation.startNode("mediator-2", readOnly);
-    Polling.waitUntil(
-        "the outdated mediator refuses",
-        () -> federation.getClient(1).sendGet("/health").body().toString().contains("outdated"));
+    assertThatThrownBy(() -> federation.applyDefinition(readOnly))
+        .hasMessageContaining("its mode cannot change");
   }
 
   @Test
@@ -190,13 +174,11 @@ class DatabaseEditTest {
     removed.withObjectProperty("sources").remove("south");
     federation = LocalFederation.startBeforeEdit(removed, added, 1);
     client = federation.getClient(0);
-    federation.restartNodes(added, "mediator-1", "south-s0-r0");
-    client.waitUntilSourcesAreReachable();
+    federation.applyDefinition(added);
     assertThat(client.sendQuery("SELECT id FROM orders").getColumn("id")).hasSize(5);
 
     federation.stopSource("south");
-    removed.putArray("removed_sources").add("south");
-    federation.restartNodes(removed, "north-s0-r0", "mediator-1");
+    federation.applyDefinition(removed);
 
     assertThat(client.sendQuery("SELECT id FROM orders").getColumn("id"))
         .containsExactly("4", "3", "2", "1");
@@ -211,13 +193,6 @@ class DatabaseEditTest {
     federation.restartNodes(file, OFFICE_NODE);
     Polling.waitUntil(
         "office answers", () -> client.sendQuery(createSourceQuery()).status() == 200);
-  }
-
-  private String probeOffice() throws Exception {
-    ClusterConfig config = ClusterConfig.load(federation.getClusterFile().path());
-    try (ClusterConnection connection = new ClusterConnection(config)) {
-      return connection.probeNode(config.getNode(OFFICE_NODE));
-    }
   }
 
   private static ObjectNode createSourceQuery() {

@@ -6,22 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.model.config.ConfigException;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
+import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
-import io.docfed.systemtests.fixture.Polling;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Processes whose files differ from the definition that the commit log has recorded. */
+/** Changes of the definition of a running cluster with embedded stores. */
 class DefinitionTest {
   private static final String FEDERATION =
       """
@@ -41,222 +43,262 @@ class DefinitionTest {
       {"id": 600, "region": "N", "quantity": 128, "total": 1200.50, "items": [{"number": 1}]}""";
   private static final String SEARCH = "SELECT * FROM orders WHERE id = 600";
   private static final String NORTH_NODE = "north-s0-r0";
-  private static final JsonNode LARGE_TOTAL = Json.parse("{\"set\": {\"total\": 12345678901.25}}");
+  private static final int WRITER_COUNT = 3;
 
   @AutoClose private LocalFederation federation;
 
   @Test
-  void refusesEveryProcessWithAForbiddenEdit() throws Exception {
+  void refusesAnUnsafeFileAndIgnoresItAtANode() throws Exception {
     federation = LocalFederation.start(parseEdited(), List.of(Json.parse(ORDER)), 1);
     ApiClient client = federation.getClient(0);
     JsonNode expectedRows = client.sendQuery(SEARCH).requireSuccess().get("rows");
-    ObjectNode nullable =
-        parseEdited("quantity: INTEGER", "quantity: 'INTEGER?'", "top_k: [quantity], ", "");
 
     for (ObjectNode edited :
         List.of(
-            nullable,
+            parseEdited("quantity: INTEGER", "quantity: DATE"),
             parseEdited("(9,2)", "(9,4)"),
             parseEdited("(9,2)", "(8,2)"),
-            parseEdited("region: VARCHAR, quantity: INTEGER", "quantity: INTEGER, region: VARCHAR"),
             parseEdited("number: INTEGER", "number: INTEGER, price: INTEGER"),
+            parseEdited("number: INTEGER", "position: INTEGER"),
+            parseEdited("'N'", "'S'"),
             parseEdited("shards: 3", "shards: [{shards: 2}, {from: 5000, shards: 1}]"))) {
-      federation.startNode("mediator-1", edited);
-      Polling.waitUntil(
-          "the mediator refuses " + edited,
-          () -> client.sendGet("/health").body().toString().contains("federation file outdated"));
-      client.sendQuery(SEARCH).requireError(503, "SOURCE_UNREACHABLE");
-      client
-          .sendAmendment("orders", 600, Json.parse("{\"set\": {\"total\": 10}}"))
-          .requireError(503, "SOURCE_UNREACHABLE");
-    }
-    federation.restartNodes(parseEdited(), "mediator-1");
-
-    assertThatThrownBy(() -> federation.startNode(NORTH_NODE, nullable))
-        .hasMessageContaining("quantity of orders became nullable");
-    federation.restartNodes(parseEdited(), NORTH_NODE);
-    // Without a copy of the definition, the node learns it from the commit log.
-    federation.eraseNode("warehouse-s0-r0");
-    federation.startNode("warehouse-s0-r0", parseEdited("number: INTEGER", "number: BIGINT"));
-    Polling.waitUntil(
-        "the node names the field",
-        () -> client.listUnreadySourceNodes().toString().contains("field number of items"));
-    federation.startNode(
-        "warehouse-s0-r0",
-        parseEdited("shards: 3", "shards: [{shards: 2}, {from: 5000, shards: 1}]"));
-    Polling.waitUntil(
-        "the node names the shard count",
-        () -> client.listUnreadySourceNodes().toString().contains("changed from 3 to 2"));
-    federation.restartNodes(parseEdited(), "warehouse-s0-r0");
-    client.waitUntilSourcesAreReachable();
-    assertThat(client.sendQuery(SEARCH).requireSuccess().get("rows")).isEqualTo(expectedRows);
-  }
-
-  @Test
-  void raisesAPrecisionOnlyOnceNoMediatorIsOutdated() throws Exception {
-    ObjectNode edited = parseEdited("(9,2)", "(15,2)");
-    federation = LocalFederation.start(parseEdited(), List.of(Json.parse(ORDER)), 2);
-    ApiClient client = federation.getClient(0);
-
-    federation.restartNodes(edited, "mediator-1");
-    client.sendAmendment("orders", 600, LARGE_TOTAL).requireError(503, "SOURCE_UNREACHABLE");
-    client
-        .sendPost("/v1/imports", ORDER.replace("600", "601").replace("1200.50", "12345678901.25"))
-        .requireError(503, "SOURCE_UNREACHABLE");
-    federation.restartNodes(edited, NORTH_NODE);
-    client.waitUntilSourcesAreReachable();
-    client.sendAmendment("orders", 600, LARGE_TOTAL).requireError(503, "SOURCE_UNREACHABLE");
-
-    // The edit has not taken effect, so the earlier file still works.
-    federation.restartNodes(parseEdited(), NORTH_NODE);
-    federation.restartNodes(edited, NORTH_NODE, "mediator-2");
-    Polling.waitUntil(
-        "the edit is in effect",
-        () -> client.sendAmendment("orders", 600, LARGE_TOTAL).status() == 200);
-    assertThat(client.sendQuery(SEARCH).getColumn("total")).containsExactly("12345678901.25");
-  }
-
-  @Test
-  void refusesToReadAnAppendedFieldThatTheSourceDeclaresDifferently() throws Exception {
-    federation = LocalFederation.start(parseEdited(), List.of(Json.parse(ORDER)), 2);
-    ApiClient client = federation.getClient(0);
-    federation.restartNodes(appendField("fee", "DECIMAL(9,2)?"), NORTH_NODE);
-    for (ObjectNode wrong :
-        List.of(
-            appendField("fee", "DECIMAL(9,3)?"),
-            appendField("fee", "DATE?"),
-            appendField("tax", "DECIMAL(9,2)?"))) {
-      federation.restartNodes(wrong, "mediator-1");
+      assertThatThrownBy(() -> federation.applyDefinition(edited))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageFindingMatch("applied.yaml:\\d+");
+      federation.restartNodes(edited, "mediator-1", NORTH_NODE);
       client.waitUntilSourcesAreReachable();
-      assertThat(client.sendQuery(SEARCH).body().toString())
-          .contains("SOURCE_ERROR", "current federation file");
-      assertThat(client.sendQuery("SELECT total FROM orders").getColumn("total")).hasSize(1);
+      assertThat(client.sendQuery(SEARCH).requireSuccess().get("rows")).isEqualTo(expectedRows);
     }
-    federation.restartNodes(appendField("fee", "DECIMAL(9,2)?"), "mediator-1");
-    client.waitUntilSourcesAreReachable();
-    assertThat(client.sendQuery(SEARCH).requireSuccess().at("/rows/0/fee").isNull()).isTrue();
+    assertThat(fetchVersion(client)).isEqualTo(1);
   }
 
   @Test
-  void withdrawsAppendedFieldsThatHaveNotTakenEffect() throws Exception {
-    federation = LocalFederation.start(parseEdited(), List.of(Json.parse(ORDER)), 2);
-    ApiClient client = federation.getClient(0);
-    ObjectNode appended = appendField("fee", "DATE?");
-    appended.withObject("/collections/payments").put("number", "INTEGER");
-    appended.withObject("/sources/warehouse").put("view", "SELECT id, items, payments FROM orders");
-    String[] nodes = {
-      NORTH_NODE, "warehouse-s0-r0", "warehouse-s1-r0", "warehouse-s2-r0", "mediator-1"
-    };
-    int quantity = 0;
-    for (ObjectNode file : List.of(appended, parseEdited(), appendField("fee", "VARCHAR?"))) {
-      federation.restartNodes(file, nodes);
-      client.waitUntilSourcesAreReachable();
-      quantity++;
-      client
-          .sendAmendment("orders", 600, Json.parse("{\"set\": {\"quantity\": " + quantity + "}}"))
-          .requireSuccess();
-      assertThat(client.sendQuery(SEARCH).getColumn("quantity")).containsExactly("" + quantity);
-    }
-    federation.restartNodes(appendField("fee", "VARCHAR?"), "mediator-2");
-    JsonNode change = Json.parse("{\"set\": {\"fee\": \"none\"}}");
-    Polling.waitUntil(
-        "the edit is in effect", () -> client.sendAmendment("orders", 600, change).status() == 200);
-    assertThat(client.sendQuery(SEARCH).getColumn("fee")).containsExactly("none");
-  }
+  void keepsTheValuesOfReorderedFields() throws Exception {
+    federation = LocalFederation.start(parseEdited(), List.of(Json.parse(ORDER)), 1);
 
-  private static ObjectNode appendField(String name, String type) throws IOException {
-    ObjectNode edited = parseEdited();
-    edited.withObject("/fields").put(name, type);
-    return edited;
+    federation.applyDefinition(
+        parseEdited("region: VARCHAR, quantity: INTEGER", "quantity: INTEGER, region: VARCHAR"));
+
+    assertThat(
+            federation
+                .getClient(0)
+                .sendQuery("SELECT region, quantity FROM orders")
+                .requireSuccess()
+                .get("rows"))
+        .hasToString("[{\"region\":\"N\",\"quantity\":128}]");
   }
 
   @Test
-  void keepsAnswersRightWhileEditsRollThroughTheCluster() throws Exception {
-    ObjectNode original = parseEdited("shards: 3", "shards: 1");
-    original.withObject("/sources/north").put("replicas", 2);
-    ObjectNode narrowed = original.deepCopy();
-    narrowed.withObject("/sources/north").putObject("capabilities").put("max_bound_ids", 2);
-    ObjectNode widened = narrowed.deepCopy();
-    widened.withObject("/fields").put("total", "DECIMAL(15,2)").put("note", "VARCHAR?");
-    widened.withObject("/collections/payments").put("number", "INTEGER");
-    widened.withObject("/materialized_views/headers").putArray("fields").add("quantity");
-    widened
-        .withObject("/sources/north")
-        .put("view", "SELECT id, * FROM orders WHERE region IN ('N', 'W')");
-    widened.withObject("/sources/cashier").put("view", "SELECT id, payments FROM orders");
-    widened
-        .withObject("/sources/warehouse")
-        .set("shards", Json.parse("[{\"shards\": 1}, {\"from\": 5000, \"shards\": 1}]"));
-    federation = LocalFederation.startBeforeEdit(original, widened, 2);
+  void refusesAChangeThatBreaksAPolicyAndExpiresCursors() throws Exception {
+    federation =
+        LocalFederation.start(
+            parseEdited(), List.of(Json.parse(ORDER), Json.parse(ORDER.replace("600", "601"))), 1);
+    ApiClient client = federation.getClient(0);
+    ApiResponse page =
+        client.sendQuery(ApiClient.createQuery("SELECT * FROM orders").put("page_size", 1));
+    ApiClient analyst = client.createAnalyst("ann", "quantity < 5");
+    ObjectNode renamed = parseEdited("quantity", "amount");
+    renamed.putObject("renamed").put("quantity", "amount");
+
+    assertThatThrownBy(() -> federation.applyDefinition(renamed))
+        .hasMessageContaining("the policy of user ann");
+    assertThat(analyst.sendQuery(SEARCH).getColumn("id")).isEmpty();
+
+    var _ = client.createAnalyst("ann", "total < 5");
+    federation.applyDefinition(renamed);
+    assertThat(client.sendQuery(SEARCH).getColumn("amount")).containsExactly("128");
+    assertThat(client.fetchNextPage(page).body().toString()).contains("SNAPSHOT_EXPIRED");
+  }
+
+  @Test
+  void nodesCatchUpWithVersionsThatTheyMissed() throws Exception {
+    ObjectNode original = parseEdited("shards: 3", "replicas: 2");
+    federation = LocalFederation.start(original, List.of(Json.parse(ORDER)), 2);
+    ApiClient client = federation.getClient(0);
+    federation.stopNode("warehouse-s0-r1");
+    federation.stopNode("mediator-2");
+
+    ObjectNode file = original.deepCopy();
+    file.withObject("/collections/items").put("note", "VARCHAR?");
+    file.withObject("/collections/payments").put("number", "INTEGER");
+    file.withObject("/sources/warehouse").put("view", "SELECT id, items, payments FROM orders");
+    federation.applyDefinition(file);
+    amendOrder(
+        client,
+        "{'insert': {'items': [{'number': 2, 'note': 'dropped'}], 'payments': [{'number': 1}]}}");
+    federation.applyDefinition(original);
+    file = original.deepCopy();
+    file.withObject("/collections/items").put("note", "INTEGER?");
+    federation.applyDefinition(file);
+    amendOrder(client, "{'insert': {'items': [{'number': 3, 'note': 7}]}}");
+
+    federation.restartNodes(original, "warehouse-s0-r1", "mediator-2");
+    federation.getClient(1).waitUntilSourcesAreReachable();
+    federation.stopNode("warehouse-s0-r0");
+    assertThat(
+            federation
+                .getClient(1)
+                .sendQuery("SELECT note FROM items ORDER BY number")
+                .getColumn("note"))
+        .containsExactly("null", "null", "7");
+    assertThat(fetchVersion(federation.getClient(1))).isEqualTo(4);
+  }
+
+  @Test
+  void failsNoRequestWhileChangesAreApplied() throws Exception {
+    ObjectNode file = parseEdited("shards: 3", "shards: 1");
+    file.withObject("/sources/north").put("replicas", 2);
+    ObjectNode allNodes = file.deepCopy();
+    addSources(allNodes);
+    ObjectNode settings = Json.createObject();
+    settings.putArray(ClusterFile.VIEW_SHARDS_KEY).add(0);
+    federation = LocalFederation.startBeforeEdit(file, allNodes, 2, settings);
     ApiClient client = federation.getClient(0);
     client.waitUntilSourcesAreReachable();
-    federation.getClusterFile().importDocuments(List.of(Json.parse(ORDER)));
+    federation.getClient(1).waitUntilSourcesAreReachable();
+    federation
+        .getClusterFile()
+        .importDocuments(
+            IntStream.range(600, 600 + WRITER_COUNT)
+                .mapToObj(id -> Json.parse(ORDER.replace("600", "" + id)))
+                .toList());
+
     AtomicBoolean isDone = new AtomicBoolean();
-    FutureTask<Boolean> load = new FutureTask<>(() -> runLoad(isDone), true);
-    Thread.startVirtualThread(load);
-
-    try {
-      federation.restartNodes(narrowed, NORTH_NODE, "north-s0-r1");
-      client.waitUntilSourcesAreReachable();
-      assertThat(
-              client
-                  .sendQuery("SELECT id FROM orders WHERE total > 5 ORDER BY quantity LIMIT 1")
-                  .getColumn("id"))
-          .containsExactly("600");
-      federation.restartNodes(narrowed, "mediator-1", "mediator-2");
-      federation.restartNodes(
-          widened,
-          "cashier-s0-r0",
-          "warehouse-s1-r0",
-          NORTH_NODE,
-          "north-s0-r1",
-          "warehouse-s0-r0",
-          "mediator-1",
-          "mediator-2");
-    } finally {
-      isDone.set(true);
+    List<Future<?>> writers = new ArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(600, 600 + WRITER_COUNT)
+          .forEach(id -> writers.add(executor.submit(() -> runLoad(id, isDone))));
+      try {
+        applyChanges(file, client);
+      } finally {
+        isDone.set(true);
+      }
+    }
+    for (Future<?> writer : writers) {
+      writer.get();
     }
 
-    load.get();
-    JsonNode create =
-        Json.parse(
-            """
-            {"create": {"region": "W", "quantity": 1, "total": 12345678901.25, "note": "new",
-              "items": [{"number": 1}], "payments": [{"number": 2}]}}""");
-    Polling.waitUntil(
-        "the edits are in effect",
-        () -> client.sendAmendment("orders", 5000, create).status() == 200);
+    String search = "SELECT * FROM orders ORDER BY id";
+    JsonNode rows = client.sendQuery(search).requireSuccess().get("rows");
+    federation.restartNodes(file, NORTH_NODE, "north-s0-r1", "warehouse-s0-r0", "warehouse-s1-r0");
+    client.waitUntilSourcesAreReachable();
+    assertThat(
+            client
+                .sendQuery(ApiClient.createQuery(search).put("use_views", false))
+                .requireSuccess()
+                .get("rows"))
+        .isEqualTo(rows);
+  }
+
+  private static void addSources(ObjectNode file) {
+    file.withObject("/collections/payments").put("number", "INTEGER");
+    file.withObject("/sources/cashier").put("view", "SELECT id, payments FROM orders");
+    file.withObject("/sources/south").put("view", "SELECT id, * FROM orders WHERE region = 'S'");
+    file.withObject("/sources/warehouse")
+        .set("shards", Json.parse("[{\"shards\": 1}, {\"from\": 5000, \"shards\": 1}]"));
+  }
+
+  private void applyChanges(ObjectNode file, ApiClient client) throws Exception {
+    file.withObject("/sources/north").putObject("capabilities").put("max_bound_ids", 2);
+    federation.applyDefinition(file);
+
+    file.withObject("/sources/north/store")
+        .putArray("composite_indexes")
+        .addArray()
+        .add("quantity")
+        .add("total");
+    file.withObject("/materialized_views/headers").putArray("fields").add("*");
+    federation.applyDefinition(file);
+    client.waitUntilViewsAreBuilt();
+
+    addSources(file);
+    file.withObject("/fields").put("total", "DECIMAL(15,2)").put("note", "VARCHAR?");
+    file.withObject("/collections/items").put("price", "INTEGER?");
+    file.withObject("/sources/north")
+        .put("view", "SELECT id, * FROM orders WHERE region IN ('N', 'W')");
+    federation.applyDefinition(file);
+    String order =
+        "{'region': '%s', 'quantity': 1, 'total': 12345678901.25, 'note': 'new', 'items': [{'number': 1, 'price': 3}], 'payments': [{'number': 2}]}";
+    client
+        .sendAmendment("orders", 5000, parseQuoted("{'create': " + order.formatted("W") + "}"))
+        .requireSuccess();
+    client
+        .sendPost("/v1/imports", parseQuoted(order.formatted("S")).put("id", 5001).toString())
+        .requireSuccess();
+    client
+        .sendPost("/v1/imports", parseQuoted(order.formatted("N")).put("id", 5002).toString())
+        .requireSuccess();
     assertThat(federation.getClient(1).getDocument("orders", 5000).requireSuccess().toString())
         .contains("12345678901.25", "\"note\":\"new\"", "\"payments\":[{\"number\":2}]");
+
+    file.withObject("/fields").put("remark", "VARCHAR?").put("quantity", "BIGINT?").remove("note");
+    file.withObject("/collections")
+        .set("receipts", file.withObject("/collections").remove("payments"));
+    file.withObject("/sources/cashier").put("view", "SELECT id, receipts FROM orders");
+    file.putObject("renamed").put("note", "remark").put("payments", "receipts");
+    federation.applyDefinition(file);
+    file.remove("renamed");
+    client
+        .sendAmendment("orders", 5000, parseQuoted("{'set': {'quantity': 5000000000}}"))
+        .requireSuccess();
+    assertThat(client.getDocument("orders", 5000).requireSuccess().toString())
+        .contains("\"quantity\":5000000000", "\"remark\":\"new\"", "\"receipts\":[{\"number\":2}]");
+
+    file.withObject("/fields").remove("remark");
+    file.withObject("/collections").remove("receipts");
+    file.withObject("/collections/items").remove("price");
+    file.withObject("/sources").remove(List.of("cashier", "south"));
+    assertThat(federation.applyDefinition(file).discardsData()).isTrue();
+    file.withObject("/fields").put("remark", "VARCHAR?");
+    federation.applyDefinition(file);
+    assertThat(
+            client
+                .sendQuery("SELECT id, remark, items FROM orders WHERE id >= 5000")
+                .requireSuccess()
+                .get("rows"))
+        .isEqualTo(
+            parseQuoted(
+                    "{'rows': [{'id': 5002, 'remark': null, 'items': [{'number': 1}]}, {'id': 5000, 'remark': null, 'items': [{'number': 1}]}]}")
+                .get("rows"));
+    client.waitUntilViewsAreBuilt();
   }
 
-  /** Raises one order's quantity, and reads it through the other mediator. */
-  private void runLoad(AtomicBoolean isDone) {
-    int confirmedQuantity = 128;
-    for (int quantity = 129; !isDone.get(); quantity++) {
-      try {
-        ObjectNode change = Json.createObject();
-        change.putObject("set").put("quantity", quantity);
-        ApiResponse amended =
-            federation.getClient(quantity % 2).sendAmendment("orders", 600, change);
-        assertThat(amended.status()).as("%s", amended.body()).isIn(200, 202, 503);
-        confirmedQuantity = amended.status() == 200 ? quantity : confirmedQuantity;
-        ApiResponse read =
-            federation
-                .getClient(1 - quantity % 2)
-                .sendQuery("SELECT quantity, total, items FROM orders WHERE total > 5");
-        if (read.status() != 503) {
-          assertThat(read.requireSuccess().get("rows")).hasSize(1);
-          JsonNode row = read.body().at("/rows/0");
-          assertThat(row.get("quantity").asInt()).isBetween(confirmedQuantity, quantity);
-          assertThat(row.get("total").decimalValue()).isEqualByComparingTo("1200.50");
-          assertThat(row.get("items")).hasSize(1);
-        }
-      } catch (UncheckedIOException _) {
-        // That mediator is restarting.
-      }
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+  /** Changes a header and an item together, and reads both through the other mediator. */
+  private void runLoad(int id, AtomicBoolean isDone) {
+    for (int number = 2; !isDone.get(); number++) {
+      String change =
+          "{'set': {'quantity': %d}, 'insert': {'items': [{'number': %d}]}, 'delete': {'items': [%d]}}"
+              .formatted(number, number, number - 1);
+      federation
+          .getClient(number % 2)
+          .sendAmendment("orders", id, parseQuoted(change))
+          .requireSuccess();
+      JsonNode rows =
+          federation
+              .getClient(1 - number % 2)
+              .sendQuery(
+                  ApiClient.createQuery(
+                          "SELECT id, quantity, items FROM orders WHERE total > 5 AND total < 5000 ORDER BY id")
+                      .put("use_views", number % 3 > 0))
+              .requireSuccess()
+              .get("rows");
+      assertThat(rows).hasSize(WRITER_COUNT);
+      JsonNode row = rows.get(id - 600);
+      assertThat(row.get("quantity").asInt()).isEqualTo(number);
+      assertThat(row.get("items").findValuesAsText("number")).containsExactly("" + number);
     }
+  }
+
+  private static void amendOrder(ApiClient client, String change) {
+    client.sendAmendment("orders", 600, parseQuoted(change)).requireSuccess();
+  }
+
+  private static ObjectNode parseQuoted(String json) {
+    return Json.parseObject(json.replace('\'', '"'));
+  }
+
+  private static long fetchVersion(ApiClient client) {
+    return client.sendGet("/v1/cluster").requireSuccess().at("/definition/version").asLong();
   }
 
   /** The arguments are pairs of a text and its replacement. */

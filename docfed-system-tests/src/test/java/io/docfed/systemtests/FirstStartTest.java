@@ -125,7 +125,7 @@ class FirstStartTest {
     Path otherFile = Files.writeString(cluster.resolvePath("other.jsonl"), ORDER.replace('1', '2'));
     // The steps of the command up to the commit.
     try (LocalCluster local =
-        LocalCluster.configure(
+        LocalCluster.create(
             directory,
             Files.readString(cluster.resolvePath("federation.yaml")),
             new LocalLayout(cluster.getFirstPort(), null, null, null, null, null, null))) {

@@ -83,8 +83,9 @@ class ImportCopyTest {
                         shards: [{shards: 1}, {from: 1000, shards: 1}]
                     """);
     try (LocalFederation federation = LocalFederation.startWithoutSources(config)) {
-      federation.removeNode("shop-s1-r1");
       federation.restartNodes(config, "shop-s0-r0", "shop-s0-r1", "shop-s1-r0");
+      federation.removeNode("shop-s1-r1");
+      federation.applyDefinition(config);
       ApiClient client = federation.getClient(0);
       client.waitUntilSourcesAreReachable();
       client

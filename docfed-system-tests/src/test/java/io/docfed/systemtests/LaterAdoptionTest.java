@@ -1,6 +1,7 @@
 package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -51,24 +52,12 @@ class LaterAdoptionTest {
       copyDatabase("north", "without_note");
       server.execute("north", "INSERT INTO notes VALUES (1, 1)");
       copyDatabase("north", "complete");
-      federation.restartNode(NODE);
+      federation.restartNodes(original, NODE);
+      federation.getClient(0).waitUntilSourcesAreReachable();
+      amendReference(federation, "new").requireSuccess();
+      federation.applyDefinition(config);
       String create = "{\"create\": {\"region\": \"N\", \"reference\": \"5\"}}";
-      waitForStatus(federation, "after the restart of mediator-1");
-      federation
-          .getClient(0)
-          .sendAmendment("orders", 5, Json.parse(create))
-          .requireError(503, "SOURCE_UNREACHABLE");
-      Polling.waitUntil(
-          "an outdated mediator amends", () -> amendReference(federation, "new").status() == 200);
-      federation.restartNode("mediator-1");
-      federation
-          .getClusterFile()
-          .waitUntilReady(federation.getClusterFile().getNodes("mediator"), () -> {});
-      Polling.waitUntil(
-          "the edit takes effect",
-          () ->
-              federation.getClient(0).sendAmendment("orders", 5, Json.parse(create)).status()
-                  == 200);
+      federation.getClient(0).sendAmendment("orders", 5, Json.parse(create)).requireSuccess();
 
       startOnDatabase(federation, "without_note");
       waitForStatus(federation, "lacks the values");
@@ -89,35 +78,28 @@ class LaterAdoptionTest {
   }
 
   @Test
-  void withdrawnCollectionIsReleasedButOneInEffectIsNot() throws Exception {
+  void guardsTheTableOfACollectionOnlyWhileItIsActive() throws Exception {
     ObjectNode original = config.deepCopy();
     config.withObject("/collections/notes").put("n", "INTEGER");
     config
         .withObject("/sources/north")
         .put("view", "SELECT id, region, reference, lines, notes FROM orders WHERE region = 'N'");
     try (LocalFederation federation = LocalFederation.startBeforeEdit(original, config, 1)) {
-      federation.restartNode(NODE);
-      waitForStatus(federation, "after the restart of mediator-1");
-      assertThat(tryInsertNote()).isFalse();
-      federation.revertNode(NODE);
-      Polling.waitUntil("the owner writes to the withdrawn table", this::tryInsertNote);
+      ObjectNode invalid = config.deepCopy();
+      invalid.withObject("/collections/notes").put("missing", "INTEGER");
+      assertThatThrownBy(() -> federation.applyDefinition(invalid)).hasMessageContaining("missing");
+      assertThat(tryInsertNote()).isTrue();
 
-      federation.restartNode(NODE);
-      federation.restartNode("mediator-1");
-      federation
-          .getClusterFile()
-          .waitUntilReady(federation.getClusterFile().getNodes("mediator"), () -> {});
-      Polling.waitUntil(
-          "the edit takes effect",
-          () ->
-              federation
-                      .getClient(0)
-                      .sendAmendment("orders", 4, Json.parse("{\"drop\": true}"))
-                      .status()
-                  == 200);
-      federation.revertNode(NODE);
-      waitForStatus(federation, "outdated");
+      federation.applyDefinition(config);
       assertThat(tryInsertNote()).isFalse();
+      federation.stopNode(NODE);
+      waitForStatus(federation, "\"down\"");
+      federation.revertNode(NODE);
+      waitForStatus(federation, "\"ready\"");
+      assertThat(tryInsertNote()).isFalse();
+
+      federation.applyDefinition(original);
+      Polling.waitUntil("the owner writes to the released table", this::tryInsertNote);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.store.postgresql.LocalPostgres;
@@ -40,22 +41,24 @@ class MappingComparisonTest {
       federation.stopNode(NODE);
       server.execute("north", "ALTER TABLE orders RENAME reference TO code");
       federation.startNode(NODE, edited);
-      waitForRefusal(federation);
+      assertThatThrownBy(() -> federation.applyDefinition(edited))
+          .hasMessageContaining("changes the rows of orders");
 
       updateOrders("region = 'N'");
-      federation.restartNodes(edited, NODE);
+      federation.applyDefinition(edited);
       assertThat(queryColumn(federation, "region")).containsExactly("N", "N", "N", "N");
     }
   }
 
   @Test
-  void repeatsARefusedComparisonWithoutARestart() throws Exception {
+  void nodeThatMissedTheValidationRepeatsARefusedComparison() throws Exception {
     ObjectNode edited = original.deepCopy();
     edited.withObject(FIELDS_PATH).put("reference", "code");
     server.execute("north", "ALTER TABLE orders ADD code text NOT NULL DEFAULT ''");
     try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
-      federation.startNode(NODE, edited);
+      federation.commitDefinition(edited);
       waitForRefusal(federation);
+
       updateOrders("code = reference");
       assertThat(queryColumn(federation, "reference")).containsExactly("1", "2", "3", "4");
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.primitives.Longs;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -20,7 +21,6 @@ import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.FederationLoader;
-import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.wire.SourceViews;
 import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.ClusterFile;
@@ -30,9 +30,9 @@ import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PortRange;
 import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.Rebaselines;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -137,6 +137,7 @@ class RemappedDatabaseTest {
       original.setAll(withMapping("{fields: {total: {constant: 7}}}"));
       try (LocalFederation federation = LocalFederation.start(original, List.of(), 1)) {
         revertToEarlierRelease(federation);
+        federation.commitDefinition(withMapping(OTHER_COLUMN));
         federation.startNode(NODE, withMapping(OTHER_COLUMN));
         assertStatesAcrossRestart(federation, OTHER_COLUMN, "old", "old");
       }
@@ -178,7 +179,7 @@ class RemappedDatabaseTest {
         server.execute("dump", "SET docfed.writer = on; DELETE FROM items WHERE id = 99");
         ObjectNode wider = original.deepCopy();
         wider.withObject("/collections/items").put("note", "VARCHAR?");
-        registerViews(federation, wider);
+        widenWithoutChecksum(federation, wider);
         federation.restartNodes(wider, NODE, "mediator-1");
 
         federation.eraseNode(NODE);
@@ -230,7 +231,7 @@ class RemappedDatabaseTest {
         ObjectNode upgraded = original.deepCopy();
         if (hasAppendedField) {
           upgraded.withObject("/collections/items").put("note", "VARCHAR?");
-          registerViews(federation, upgraded);
+          widenWithoutChecksum(federation, upgraded);
         }
         federation.restartNodes(upgraded, NODE, "mediator-1");
 
@@ -257,14 +258,13 @@ class RemappedDatabaseTest {
       }
     }
 
-    /** Registers the wider view as an earlier release did, and returns its federation. */
     private ObjectNode appendFieldWithoutChecksum(LocalFederation federation, String value)
         throws Exception {
       server.execute("shop", "ALTER TABLE orders ADD weight numeric DEFAULT " + value);
       ObjectNode wider = original.deepCopy();
       wider.withObject("/fields").put("weight", "DECIMAL(5,1)?");
       wider.withObject("/sources/shop").put("view", "SELECT * FROM orders");
-      registerViews(federation, wider);
+      widenWithoutChecksum(federation, wider);
       return wider;
     }
 
@@ -321,7 +321,7 @@ class RemappedDatabaseTest {
             .toCollection();
         Map<String, List<Document>> currentDump = dumpDatabase();
         federation.restartNodes(original, NODE);
-        federation.restartNodes(withMapping(OTHER_TABLE), NODE);
+        federation.applyDefinition(withMapping(OTHER_TABLE));
         Polling.waitUntil(
             "the node releases orders",
             () ->
@@ -358,7 +358,7 @@ class RemappedDatabaseTest {
         wider
             .withObject("/sources/shop")
             .put("view", "SELECT * FROM orders WHERE state IN ('old', 'new', 'created', 'added')");
-        registerViews(federation, wider);
+        widenWithoutChecksum(federation, wider);
 
         restoreDatabase(dump);
         federation.restartNodes(wider, NODE, "mediator-1");
@@ -381,7 +381,7 @@ class RemappedDatabaseTest {
       wider.withObject("/fields").put("note", "VARCHAR?");
       ObjectNode source = wider.withObject("/sources/shop");
       source.put("view", source.get("view").asText().replace("id, total, state", "*"));
-      registerViews(federation, wider);
+      widenWithoutChecksum(federation, wider);
       return wider;
     }
 
@@ -446,33 +446,44 @@ class RemappedDatabaseTest {
     return federation;
   }
 
-  /**
-   * Stops the node, and leaves a copy of its federation file instead of the recorded definition.
-   */
+  /** Stops the node, and leaves the copy of its federation file that format 1 kept. */
   private void revertLogAndDirectory(LocalFederation federation) throws Exception {
     var _ = queryStates(federation);
     federation.stopNode(NODE);
-    Files.delete(getNodeFile(federation, "data/definition"));
+
     var _ = ClusterFile.writeYaml(getNodeFile(federation, "federation.yaml"), original);
+    registerViews(federation, original);
     runOnLog(
         federation,
         (log, _) ->
             log.updateMetadata(
-                _ ->
-                    Map.of(
-                        "definition/shop",
-                        Optional.empty(),
-                        "upgraded-adoption/shop",
-                        Optional.empty()),
+                _ -> Map.of("upgraded-adoption/shop", Optional.empty()),
                 Deadline.createUnlimited()));
   }
 
+  /** Activates the wider view without a checksum of its further values, as format 1 did. */
+  private static void widenWithoutChecksum(LocalFederation federation, ObjectNode config)
+      throws Exception {
+    federation.commitDefinition(config);
+    registerViews(federation, config);
+    runOnLog(
+        federation,
+        (log, _) -> {
+          Deadline deadline = Deadline.createUnlimited();
+          log.putMetadata(
+              "recorded-version/shop",
+              Longs.toByteArray(log.readHead(deadline).definitionVersion()),
+              deadline);
+        });
+  }
+
+  /** Writes the record of the source's views that earlier releases kept. */
   private static void registerViews(LocalFederation federation, ObjectNode config)
       throws Exception {
-    SourceViews views =
-        SourceViews.of(FederationLoader.parse(config.toString()).getSources().getFirst());
-    runOnLog(
-        federation, (log, _) -> ViewRegistry.registerViews(log, views, Deadline.createUnlimited()));
+    byte[] views =
+        SourceViews.of(FederationLoader.parse(config.toString()).getSources().getFirst()).encode();
+    String key = CommitLog.WRITE_ONCE_PREFIX + "views/" + Arrays.hashCode(views);
+    runOnLog(federation, (log, _) -> log.putMetadata(key, views, Deadline.createUnlimited()));
   }
 
   private static void runOnLog(LocalFederation federation, BiConsumer<CommitLog, Federation> action)
@@ -497,11 +508,9 @@ class RemappedDatabaseTest {
   }
 
   private void replaceMapping(LocalFederation federation, String entry) throws Exception {
-    if (!Files.exists(getNodeFile(federation, "data/definition"))) {
-      // The upgrade precedes the edit.
-      federation.restartNodes(original, NODE);
-      var _ = queryStates(federation);
-    }
+    // An upgrade precedes the edit.
+    federation.restartNodes(original, NODE);
+    var _ = queryStates(federation);
     new Rebaselines(federation, withMapping(entry))
         .acceptAndRestart(NODE)
         .sendRequests(federation.getClient(0));
@@ -526,9 +535,7 @@ class RemappedDatabaseTest {
   private static List<String> queryStates(LocalFederation federation) throws Exception {
     ClusterFile cluster = federation.getClusterFile();
     cluster.waitUntilReady(cluster.getNodes("source"), () -> {});
-    Polling.waitUntil(
-        "the definition is recorded",
-        () -> Files.exists(getNodeFile(federation, "data/definition")));
+
     federation.getClient(0).waitUntilSourcesAreReachable();
     return federation
         .getClient(0)

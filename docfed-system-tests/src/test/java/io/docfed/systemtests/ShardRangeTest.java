@@ -15,7 +15,7 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.mediator.load.Importer;
 import io.docfed.model.Deadline;
-import io.docfed.model.OutdatedMediatorException;
+import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Document;
@@ -25,12 +25,10 @@ import io.docfed.source.client.ShardImport;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
-import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.CommitPause;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
-import io.docfed.systemtests.fixture.Polling;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -57,14 +55,15 @@ class ShardRangeTest {
         headers: {view: "SELECT id, total FROM orders", shards: %s}
         items: {view: "SELECT id, items FROM orders", shards: %s}
       """;
+  private static final String ADDED_RANGE = "[{shards: 1}, {from: 100, shards: 1}]";
   private static final String ADDED_NODE = "items-s1-r0";
   private static final String EXPENSIVE =
       "SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM o.items i WHERE i.price > 0)";
 
   private final Set<Object> generatedImportIds = new HashSet<>();
   @AutoClose private LocalFederation federation;
-  private ApiClient current;
-  private ApiClient outdated;
+  private ApiClient first;
+  private ApiClient second;
 
   @Test
   void answersAcrossRangesAndNeedsOnlyTheRangesOfItsIds() throws Exception {
@@ -77,117 +76,93 @@ class ShardRangeTest {
                 "[{shards: 2}, {from: 1000, shards: 1}, {from: 2001, shards: 2}]"),
             orders,
             1);
-    current = federation.getClient(0);
+    first = federation.getClient(0);
 
     assertThat(
-            current
+            first
                 .sendQuery("SELECT count(*) AS n, sum(price) AS s FROM items")
                 .requireSuccess()
                 .get("rows")
                 .toString())
         .isEqualTo("[{\"n\":3000,\"s\":4501500}]");
-    assertThat(current.sendQuery(EXPENSIVE + " AND id <= 1001 LIMIT 4").getColumn("id"))
+    assertThat(first.sendQuery(EXPENSIVE + " AND id <= 1001 LIMIT 4").getColumn("id"))
         .containsExactly("1001", "1000", "999", "998");
 
     for (String name : List.of("headers-s0-r0", "items-s0-r0", "items-s1-r0", "items-s2-r0")) {
       federation.eraseNode(name);
     }
-    assertThat(current.sendQuery(EXPENSIVE + " AND id > 2000 ORDER BY id LIMIT 2").getColumn("id"))
+    assertThat(first.sendQuery(EXPENSIVE + " AND id > 2000 ORDER BY id LIMIT 2").getColumn("id"))
         .containsExactly("2001", "2002");
-    current
+    first
         .sendQuery(EXPENSIVE + " AND id >= 2000 ORDER BY id LIMIT 2")
         .requireError(503, "SOURCE_UNREACHABLE");
   }
 
   @Test
-  void addsARangeWhileAnOutdatedMediatorServes() throws Exception {
+  void addsARangeForEveryMediator() throws Exception {
     startBeforeAddingRange();
-    sendCreate(outdated, 5).requireSuccess();
+    sendCreate(second, 5).requireSuccess();
     activateRange();
-    federation.restartNode("mediator-1");
-    Polling.waitUntil(
-        "the mediator answers",
-        () -> current.isHealthy() && current.sendQuery(EXPENSIVE).status() == 200);
 
-    sendCreate(outdated, 99).requireSuccess();
-    assertThat(sendCreate(outdated, 100).requireError(503, "SOURCE_UNREACHABLE"))
-        .contains("restart the mediator");
-    outdated
-        .sendPost("/v1/imports", createOrder(101).toString())
-        .requireError(503, "SOURCE_UNREACHABLE");
-    assertThat(outdated.sendQuery(EXPENSIVE).getColumn("id")).containsExactly("99", "5");
-
-    sendCreate(current, 100).requireSuccess();
-    assertThat(current.sendQuery(EXPENSIVE).getColumn("id")).containsExactly("100", "99", "5");
-    assertThat(current.getDocument("orders", 100).requireSuccess().get("items")).hasSize(1);
-    outdated.sendQuery(EXPENSIVE).requireError(503, "SOURCE_UNREACHABLE");
+    sendCreate(second, 99).requireSuccess();
+    sendCreate(first, 100).requireSuccess();
+    second.sendPost("/v1/imports", createOrder(101).toString()).requireSuccess();
+    for (ApiClient client : List.of(first, second)) {
+      assertThat(client.sendQuery(EXPENSIVE).getColumn("id"))
+          .containsExactly("101", "100", "99", "5");
+    }
+    assertNewShardHolds(100);
   }
 
-  @Test
-  void rejectsACreateThatWasPreparedForTheOldShard() throws Exception {
+  private void assertNewShardHolds(int id) throws Exception {
+    federation.stopNode("items-s0-r0");
+    assertThat(first.getDocument("orders", id).requireSuccess().get("items")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsACreateThatWasPreparedForTheOldShard(boolean isFirstCommit) throws Exception {
     startBeforeAddingRange();
-    sendCreate(outdated, 5).requireSuccess();
+    if (!isFirstCommit) {
+      sendCreate(second, 5).requireSuccess();
+    }
     CommitPause.runBeforeNextCommit(
         DocumentId.of(100), () -> assertThatNoException().isThrownBy(this::activateRange));
 
-    sendCreate(outdated, 100).requireError(503, "SOURCE_UNREACHABLE");
-    assertThat(outdated.sendQuery(EXPENSIVE).getColumn("id")).containsExactly("5");
+    sendCreate(second, 100).requireSuccess();
+
+    assertNewShardHolds(100);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesARangeWhoseIdsSomeSnapshotShows(boolean isDropped) throws Exception {
     startBeforeAddingRange();
-    JsonNode snapshot = sendCreate(outdated, 150).requireSuccess().get("snapshot");
+    JsonNode snapshot = sendCreate(second, 150).requireSuccess().get("snapshot");
     if (isDropped) {
-      outdated.sendAmendment("orders", 150, Json.createObject().put("drop", true)).requireSuccess();
+      second.sendAmendment("orders", 150, Json.createObject().put("drop", true)).requireSuccess();
     }
-    federation.restartNode(ADDED_NODE);
-    federation.restartNode("mediator-1");
-
-    Polling.waitUntil(
-        "the node names the id",
-        () ->
-            current.isHealthy()
-                && current.listUnreadySourceNodes().toString().contains("id 150 is in use"));
-    current
-        .sendQuery(ApiClient.createQuery(EXPENSIVE).set("snapshot", snapshot))
-        .requireError(503, "SOURCE_UNREACHABLE");
-    sendCreate(outdated, 151).requireSuccess();
+    assertThatThrownBy(this::activateRange).hasMessageContaining("id 150 is in use");
+    assertThat(
+            first
+                .sendQuery(ApiClient.createQuery(EXPENSIVE).set("snapshot", snapshot))
+                .getColumn("id"))
+        .containsExactly("150");
+    sendCreate(second, 151).requireSuccess();
   }
 
   @Test
-  void activatesRangesInOrder() throws Exception {
-    federation =
-        LocalFederation.startBeforeEdit(
-            parseFederation("1", "1"),
-            parseFederation("1", "[{shards: 1}, {from: 100, shards: 1}, {from: 200, shards: 1}]"),
-            2);
-    current = federation.getClient(0);
-    outdated = federation.getClient(1);
-    federation.restartNode("items-s2-r0");
-    federation.restartNode("mediator-1");
-    Polling.waitUntil(
-        "the last range waits",
-        () ->
-            current.isHealthy()
-                && current.listUnreadySourceNodes().toString().contains("earlier ranges"));
+  void addsTwoRangesAtOnce() throws Exception {
+    ObjectNode edited =
+        parseFederation("1", "[{shards: 1}, {from: 100, shards: 1}, {from: 200, shards: 1}]");
+    federation = LocalFederation.startBeforeEdit(parseFederation("1", "1"), edited, 1);
+    first = federation.getClient(0);
 
-    activateRange();
-    current.waitUntilSourcesAreReachable();
+    federation.applyDefinition(edited);
 
-    sendCreate(outdated, 250).requireError(503, "SOURCE_UNREACHABLE");
-    sendCreate(current, 250).requireSuccess();
-    assertThat(current.sendQuery(EXPENSIVE).getColumn("id")).containsExactly("250");
-  }
-
-  @Test
-  void rejectsTheFirstCommitIfItWasPreparedForTheOldShard() throws Exception {
-    startBeforeAddingRange();
-    CommitPause.runBeforeNextCommit(
-        DocumentId.of(100), () -> assertThatNoException().isThrownBy(this::activateRange));
-
-    sendCreate(outdated, 100).requireError(503, "SOURCE_UNREACHABLE");
+    sendCreate(first, 250).requireSuccess();
+    federation.stopNode(ADDED_NODE);
+    assertNewShardHolds(250);
   }
 
   @Test
@@ -201,12 +176,10 @@ class ShardRangeTest {
     federation = LocalFederation.startBeforeEdit(original, edited, 1);
 
     // The first attempt stages every shard, and does not commit.
-    assertThatThrownBy(() -> importGenerated("original-cluster.yaml", true))
-        .hasMessageContaining("interrupted");
+    assertThatThrownBy(() -> importGenerated(true)).hasMessageContaining("interrupted");
 
-    // As in the manual, the node of the first range does not restart.
-    federation.restartNodes(edited, "port-s1-r0", "mediator-1");
-    importGenerated("cluster.yaml", false);
+    federation.applyDefinition(edited);
+    importGenerated(false);
 
     assertThat(
             federation.getClient(0).sendQuery("SELECT count(*) AS n FROM dossiers").getColumn("n"))
@@ -218,11 +191,10 @@ class ShardRangeTest {
     ObjectNode customs = new CustomsConfig(0).removeViews().toTree();
     customs.withObject("/sources/port").put("view", "SELECT dossier_id, *, parties FROM dossiers");
     federation = LocalFederation.start(customs, List.of(), 1);
-    assertThatThrownBy(() -> importGenerated("cluster.yaml", true))
-        .hasMessageContaining("interrupted");
-    runClient("cluster.yaml", (_, _, log) -> log.commitFence(Deadline.createUnlimited()));
+    assertThatThrownBy(() -> importGenerated(true)).hasMessageContaining("interrupted");
+    runClient((_, _, log) -> log.commitFence(Deadline.createUnlimited()));
 
-    importGenerated("cluster.yaml", false);
+    importGenerated(false);
 
     assertThat(generatedImportIds).hasSize(1);
     assertThat(
@@ -233,24 +205,24 @@ class ShardRangeTest {
   @Test
   void refusesAnImportThatLacksTheRange() throws Exception {
     startBeforeAddingRange();
-    activateRange();
     byte[] order = createOrder(100).toString().getBytes(StandardCharsets.UTF_8);
 
     assertThatThrownBy(
             () ->
                 runClient(
-                    "original-cluster.yaml",
-                    (config, sources, log) ->
-                        createImporter(config, sources, log)
-                            .importJsonLines("orders", new ByteArrayInputStream(order))))
-        .isInstanceOf(OutdatedMediatorException.class);
+                    (config, sources, log) -> {
+                      assertThatNoException().isThrownBy(this::activateRange);
+                      createImporter(config, sources, log)
+                          .importJsonLines("orders", new ByteArrayInputStream(order));
+                    }))
+        .isInstanceOf(DefinitionChangedException.class);
+    assertThat(first.sendQuery(EXPENSIVE).getColumn("id")).isEmpty();
   }
 
   @Test
   void refusesARangeThatWouldHideRowsWithoutAHeader() throws Exception {
     startBeforeAddingRange();
     runClient(
-        "original-cluster.yaml",
         (config, sources, log) -> {
           Shard shard = config.federation().getShards().getLast();
           ShardImport staged = sources.beginImport(shard, "orphan", Deadline.createUnlimited());
@@ -266,19 +238,11 @@ class ShardRangeTest {
               Deadline.createUnlimited());
         });
 
-    federation.restartNode(ADDED_NODE);
-    federation.restartNode("mediator-1");
-
-    Polling.waitUntil(
-        "the node names the id",
-        () ->
-            current.isHealthy()
-                && current.listUnreadySourceNodes().toString().contains("id 150 is in use"));
+    assertThatThrownBy(this::activateRange).hasMessageContaining("id 150 is in use");
   }
 
-  private void importGenerated(String clusterFileName, boolean failsAtCommit) throws IOException {
+  private void importGenerated(boolean failsAtCommit) throws IOException {
     runClient(
-        clusterFileName,
         (config, sources, log) -> {
           CommitLog failingLog =
               Reflection.newProxy(
@@ -301,18 +265,21 @@ class ShardRangeTest {
     void run(ClusterConfig config, RemoteSources sources, CommitLog log) throws IOException;
   }
 
-  /** Connects to the nodes as a command does, with one of the fixture's cluster files. */
-  private void runClient(String clusterFileName, ClientAction action) throws IOException {
-    ClusterConfig config =
-        ClusterConfig.load(federation.getClusterFile().path().resolveSibling(clusterFileName));
-    try (ClusterConnection connection = new ClusterConnection(config);
-        RemoteSources sources =
-            new RemoteSources(
-                config.federation(), config.getTopology(), connection.getTransport());
-        CommitLog log =
-            CommitLogs.connect(
-                config.federation(), config.getTopology(), connection.getTransport())) {
-      action.run(config, sources, log);
+  /** Connects to the nodes as a command does. */
+  private void runClient(ClientAction action) throws IOException {
+    try (ClusterConnection unbound =
+            new ClusterConnection(
+                ClusterConfig.loadWithoutFederation(federation.getClusterFile().path()));
+        ClusterConnection connection = unbound.connectToActiveDefinition()) {
+      ClusterConfig config = connection.getConfig();
+      try (RemoteSources sources =
+              new RemoteSources(
+                  config.federation(), config.getTopology(), connection.getTransport());
+          CommitLog log =
+              CommitLogs.connect(
+                  config.federation(), config.getTopology(), connection.getTransport())) {
+        action.run(config, sources, log);
+      }
     }
   }
 
@@ -331,19 +298,14 @@ class ShardRangeTest {
   private void startBeforeAddingRange() throws Exception {
     federation =
         LocalFederation.startBeforeEdit(
-            parseFederation("1", "1"),
-            parseFederation("1", "[{shards: 1}, {from: 100, shards: 1}]"),
-            2);
-    current = federation.getClient(0);
-    outdated = federation.getClient(1);
-    outdated.waitUntilSourcesAreReachable();
+            parseFederation("1", "1"), parseFederation("1", ADDED_RANGE), 2);
+    first = federation.getClient(0);
+    second = federation.getClient(1);
+    second.waitUntilSourcesAreReachable();
   }
 
   private void activateRange() throws Exception {
-    federation.restartNode(ADDED_NODE);
-    ClusterFile cluster = federation.getClusterFile();
-    cluster.waitUntilReady(
-        cluster.nodes().stream().filter(node -> node.name().equals(ADDED_NODE)).toList(), () -> {});
+    federation.applyDefinition(parseFederation("1", ADDED_RANGE));
   }
 
   private static ObjectNode parseFederation(String headerShards, String itemShards)

@@ -7,7 +7,6 @@ import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.LocalFederation;
-import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PostgresServer;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.util.List;
@@ -28,16 +27,8 @@ class SharedIdTest {
         "south", "INSERT INTO orders SELECT i, 'S', i FROM generate_series(10, 20008, 2) i");
     server.execute(
         "north", "INSERT INTO orders VALUES (15001, 'N', ''); INSERT INTO lines VALUES (15001, 1)");
-    // A node that started before north was added has no periodic check that could find the id
-    // first.
-    ObjectNode original = config.deepCopy();
-    original.withObjectProperty("sources").remove("north");
-    federation = LocalFederation.startBeforeEdit(original, config, 1);
-    federation.restartNode("north-s0-r0");
-    federation.restartNode("mediator-1");
-    federation.getClusterFile().waitUntilReady(federation.getClusterFile().nodes(), () -> {});
+    federation = LocalFederation.start(config, List.of(), 1);
     client = federation.getClient(0);
-    Polling.waitUntil("north is attached", () -> client.getDocument("orders", 1).status() == 200);
   }
 
   @Test

@@ -41,11 +41,8 @@ public final class CustomsDocuments {
   /** Throws IllegalArgumentException, naming the fragment, if the documents would not fit. */
   public static void checkSchema(Schema schema) {
     for (Fragment expected : SCHEMA.fragments()) {
-      List<Field> fields =
-          expected.index() < schema.fragments().size()
-              ? schema.getFragment(expected.index()).fields()
-              : List.of();
-      if (Collections.indexOfSubList(fields, expected.fields()) != 0) {
+      if (!expected.fields().stream()
+          .allMatch(field -> canStore(schema.findCounterpart(field), field))) {
         throw new IllegalArgumentException(
             "the customs generator needs fragment "
                 + expected.index()
@@ -55,6 +52,13 @@ public final class CustomsDocuments {
                 + Lists.transform(expected.fields(), Field::name));
       }
     }
+  }
+
+  /** A stored field may have been renamed or widened since. */
+  private static boolean canStore(@Nullable Field stored, Field generated) {
+    return stored != null
+        && (stored.type().equals(generated.type()) || generated.type().widensTo(stored.type()))
+        && (stored.nullable() || !generated.nullable());
   }
 
   /** Returns a whole document. The items of a huge dossier are computed on each read. */

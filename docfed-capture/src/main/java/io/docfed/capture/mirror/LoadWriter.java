@@ -64,7 +64,7 @@ public final class LoadWriter implements ChangeSink {
       rowsByFragment =
           new ArrayList<>(
               Collections.nCopies(
-                  environment.federation().getSchema().fragments().size(), List.of()));
+                  environment.federation().getSchema().fragmentIndexCount(), List.of()));
     }
     if (rowsByFragment.get(change.fragmentIndex()).isEmpty()) {
       rowsByFragment.set(change.fragmentIndex(), new CompactRows());

@@ -1,8 +1,8 @@
 package io.docfed.cli.backup;
 
 import com.google.common.collect.Iterators;
-import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
+import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
@@ -21,7 +21,6 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.client.ShardExport;
-import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.wire.DocumentDecoder;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
@@ -66,14 +65,17 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterConfig config = ClusterDirectory.open(dataDirectory.getPath()).loadConfig();
+
     BackupDirectory backup = new BackupDirectory(outputDirectory);
     backup.checkEmpty();
-    try (ClusterConnection connection = new ClusterConnection(config);
+    try (LocalCluster cluster = LocalCluster.openActive(dataDirectory.getPath());
         CommitLog log =
             CommitLogs.connect(
-                config.federation(), config.getTopology(), connection.getTransport())) {
-      ViewRegistry.installCheck(log, config.federation());
+                cluster.getConfig().federation(),
+                cluster.getConfig().getTopology(),
+                cluster.getConnection().getTransport())) {
+      ClusterConfig config = cluster.getConfig();
+      ClusterConnection connection = cluster.getConnection();
       List<Shard> shards =
           config.federation().getShards().stream()
               .filter(shard -> !shard.source().readOnly())
@@ -89,7 +91,7 @@ public final class BackupCommand implements Callable<Integer> {
       // All exports start concurrently, because a node keeps the snapshot only for one that has
       // started.
       ParallelTasks.runAll(tasks, tasks.size(), task -> task.run(backup));
-      // An edit may have taken effect during the export.
+      // Fails if another definition version became active during the export.
       log.readHead(Deadline.after(LOG_TIMEOUT));
       DurableFiles.writeString(backup.getFederationFile(), config.federationText());
       backup.writeManifest(head.snapshot().number(), config.federation(), unmappedNamesByShard);
@@ -200,7 +202,6 @@ public final class BackupCommand implements Callable<Integer> {
         "no replica of " + shard + " could send its data: " + String.join("; ", failures));
   }
 
-  /** A node may have an edit that neither this command nor the commit log has yet. */
   private byte[] checkChunk(ClusterConfig config, Shard shard, byte[] chunk) {
     DocumentDecoder.checkChunk(config.federation().getSchema(), shard.source(), chunk);
     progress.update((byteCount.addAndGet(chunk.length) >> 20) + " MiB read");

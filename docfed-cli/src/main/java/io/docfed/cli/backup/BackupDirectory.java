@@ -4,10 +4,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
+import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.plan.DefinitionPlanner;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.config.FederationChange;
+import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.storage.DataFormat;
 import io.docfed.storage.DurableFiles;
@@ -105,7 +107,10 @@ record BackupDirectory(Path path) {
   /** Returns the backup's federation, after checking that the cluster's is the same or later. */
   Federation loadFederation(ClusterConfig config) throws IOException {
     Federation backedUp = FederationLoader.load(getFederationFile());
-    FederationChange.checkCompatible(backedUp, FederationLoader.parse(config.federationText()));
+    DefinitionPlanner.checkExtends(
+        backedUp,
+        FederationLoader.parse(config.federationText()),
+        ConfigNode.parse(ClusterDefinition.FILE_NAME, config.federationText()));
     return backedUp;
   }
 

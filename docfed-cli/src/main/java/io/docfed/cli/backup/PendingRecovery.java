@@ -103,7 +103,7 @@ final class PendingRecovery {
                 config.federation(),
                 config.getTopology(),
                 cluster.getConnection().getTransport())) {
-      new Rebaseline(config.federation(), shard, directory.getDataDirectory(), log)
+      new Rebaseline(config.getFiles(), shard, directory.getDataDirectory(), log)
           .accept(
               Rebaseline.RequestSink.NONE,
               report -> {

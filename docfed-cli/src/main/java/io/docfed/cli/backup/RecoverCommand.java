@@ -113,7 +113,7 @@ public final class RecoverCommand implements Callable<Integer> {
     LocalLayout layout =
         new LocalLayout(
             port == null ? LocalLayout.DEFAULT_PORT : port, null, null, null, null, null, null);
-    LocalCluster cluster = LocalCluster.configure(directory.path(), Files.readString(file), layout);
+    LocalCluster cluster = LocalCluster.create(directory.path(), Files.readString(file), layout);
     directory.getStartMarker().delete();
     return cluster;
   }
@@ -147,7 +147,7 @@ public final class RecoverCommand implements Callable<Integer> {
         return;
       }
       targets.claimLogDirectories();
-      targets.deleteDefinitionFiles();
+
       Progress progress = new Progress("recover");
       int nodeCount =
           targets.fillNodes(backup == null ? null : backup.getLogFile(), shards, progress);

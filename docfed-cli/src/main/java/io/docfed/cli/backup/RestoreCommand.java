@@ -101,9 +101,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (logCheck != null) {
           logCheck.checkPositions(shards);
         }
-        if (restoresAllNodes) {
-          targets.deleteDefinitionFiles();
-        }
+
         Progress progress = new Progress("restore");
         int nodeCount = targets.fillNodes(backup.getLogFile(), shards, progress);
         if (logCheck != null) {

@@ -170,13 +170,6 @@ final class RestoreTargets implements AutoCloseable {
     return nodes.size();
   }
 
-  /** Makes all local nodes forget the definition that the lost commit log had recorded. */
-  void deleteDefinitionFiles() throws IOException {
-    cluster
-        .getDirectory()
-        .deleteDefinitionFiles(Lists.transform(cluster.getLocalNodes(), NodeConfig::getName));
-  }
-
   private void fillLogNode(NodeConfig node, @Nullable Path logFile) throws IOException {
     Path path = getDirectory(node).getDataDirectory();
     DurableFiles.deleteDirectory(path);

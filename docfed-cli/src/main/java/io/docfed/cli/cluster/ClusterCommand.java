@@ -14,7 +14,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "cluster",
     description = "Start, inspect and stop the nodes of this machine.",
-    subcommands = {UpCommand.class, StatusCommand.class, ProfileCommand.class, PlanCommand.class})
+    subcommands = {
+      UpCommand.class,
+      ApplyCommand.class,
+      VersionsCommand.class,
+      StatusCommand.class,
+      ProfileCommand.class,
+      PlanCommand.class
+    })
 public final class ClusterCommand {
   @Command(
       name = "start",
@@ -66,7 +73,7 @@ public final class ClusterCommand {
       description = "Wait until all views are built, then have every mediator compile its code.")
   void warmUpMediators(@Mixin DataDirectoryOption dataDirectory)
       throws IOException, InterruptedException {
-    try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
+    try (LocalCluster cluster = LocalCluster.openActive(dataDirectory.getPath())) {
       new ClusterViews(cluster).awaitOrWarn();
       ClusterWarmUp.warmUpMediators(cluster);
     }

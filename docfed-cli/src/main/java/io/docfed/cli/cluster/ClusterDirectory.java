@@ -1,13 +1,12 @@
 package io.docfed.cli.cluster;
 
 import com.google.common.collect.Lists;
-import com.google.common.io.MoreFiles;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.ConfigException;
-import io.docfed.source.node.definition.DefinitionFile;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -151,8 +150,52 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
     return getRunDirectory().resolve(FEDERATION_FILE);
   }
 
-  void saveWrittenFederation(String federationText) throws IOException {
+  /** Returns whether the operator has edited the federation file since a command wrote it. */
+  boolean isFederationEdited() throws IOException {
+    return Files.exists(getWrittenFederationFile())
+        && Files.mismatch(getWrittenFederationFile(), getFederationFile()) >= 0;
+  }
+
+  /**
+   * Writes both files of a cluster, so that a repeated command can read them whenever this stops.
+   */
+  void installFiles(String clusterText, String federationText) throws IOException {
+    if (holdsCluster()) {
+      DurableFiles.writeString(getWrittenFederationFile(), loadWrittenConfig().federationText());
+    }
+    writeConfig(clusterText, federationText);
     DurableFiles.writeString(getWrittenFederationFile(), federationText);
+  }
+
+  /** The content of the files that {@link #installFiles} replaces. */
+  record SavedFiles(
+      ClusterDirectory directory, String clusterText, String writtenText, String federationText) {
+    void restore() throws IOException {
+      directory.installFiles(clusterText, writtenText);
+      DurableFiles.writeString(directory.getFederationFile(), federationText);
+    }
+  }
+
+  SavedFiles saveFiles() throws IOException {
+    return new SavedFiles(
+        this,
+        Files.readString(getClusterFile()),
+        loadWrittenConfig().federationText(),
+        Files.readString(getFederationFile()));
+  }
+
+  /**
+   * Returns this cluster file with the nodes of layout. It keeps the sections that an operator
+   * added.
+   */
+  String formatClusterFile(ClusterConfig previous, Federation declared, LocalLayout layout)
+      throws IOException {
+    Federation federation = previous.keepAddedRanges(declared);
+    return Files.readString(getClusterFile())
+            .replaceAll("(?m)^(shards|nodes):.*\\R?(^[ #].*\\R?)*+", "")
+            .stripTrailing()
+        + "\n"
+        + ClusterConfig.formatPlacement(federation, layout.createNodes(federation, previous));
   }
 
   public ClusterConfig loadConfig() throws IOException {
@@ -306,31 +349,6 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
 
   private Path getNodeLink(String nodeName) {
     return path.resolve(LINK_DIRECTORY).resolve(nodeName);
-  }
-
-  DefinitionFile getDefinitionFile(String nodeName) {
-    return new DefinitionFile(getNodeDirectory(nodeName).resolve("data"));
-  }
-
-  /** Returns one for each directory in {@code nodes}, also of nodes that the cluster file lacks. */
-  public List<DefinitionFile> listDefinitionFiles() throws IOException {
-    Path nodes = path.resolve("nodes");
-    return Files.notExists(nodes)
-        ? List.of()
-        : MoreFiles.listFiles(nodes).stream()
-            .filter(Files::isDirectory)
-            .map(node -> getDefinitionFile(node.getFileName().toString()))
-            .toList();
-  }
-
-  /** Deletes those of {@link #listDefinitionFiles}, and those of nodeNames wherever they run. */
-  public void deleteDefinitionFiles(List<String> nodeNames) throws IOException {
-    for (DefinitionFile file : listDefinitionFiles()) {
-      file.delete();
-    }
-    for (String name : nodeNames) {
-      getDefinitionFile(name).delete();
-    }
   }
 
   public Path getLogFile(String nodeName) {

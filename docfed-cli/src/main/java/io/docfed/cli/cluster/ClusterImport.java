@@ -15,7 +15,6 @@ import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceNodeStatus;
-import io.docfed.source.client.ViewRegistry;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,15 +98,19 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
 
   private void runImport(String inputDescription, @Nullable String dataSetText, Action action)
       throws IOException, InterruptedException {
+    try (LocalCluster active = cluster.connectToActiveDefinition()) {
+      new ClusterImport(active, marker).runBoundImport(inputDescription, dataSetText, action);
+    }
+  }
+
+  private void runBoundImport(String inputDescription, @Nullable String dataSetText, Action action)
+      throws IOException, InterruptedException {
     ClusterConfig config = cluster.getConfig();
     Transport transport = cluster.getConnection().getTransport();
     Progress progress = new Progress("Importing");
     try (RemoteSources sources =
             new RemoteSources(config.federation(), config.getTopology(), transport);
         CommitLog log = CommitLogs.connect(config.federation(), config.getTopology(), transport)) {
-      ViewRegistry.installCheck(log, config.federation());
-      // Refuses an outdated client directory before anything is staged.
-      log.readHead(Deadline.createUnlimited());
       long earlierNumber = marker == null ? 0 : marker.resolveImport(log, inputDescription);
       if (earlierNumber > 0) {
         Snapshot snapshot = log.readSnapshot(Deadline.createUnlimited());

@@ -53,30 +53,39 @@ public final class ClusterStartup implements AutoCloseable {
 
   /**
    * Starts the nodes and waits until they are ready. Attached nodes exit when this process does.
+   *
+   * @param current the same directory, whose files may have changed since this object was created
    */
-  public void startNodes(List<NodeConfig> nodes, boolean attached)
+  public void startNodes(LocalCluster current, List<NodeConfig> nodes, boolean attached)
       throws IOException, InterruptedException {
     Progress progress = new Progress("Starting");
     if (JvmOptions.isOversubscribed(nodes.size())) {
       // All others wait for the log, and would take its share of the cores meanwhile.
       List<NodeConfig> logNodes =
           nodes.stream().filter(node -> node.getRole() == Topology.Role.COMMIT_LOG).toList();
-      startProcesses(logNodes, attached);
-      cluster.waitUntilReady(logNodes, progress);
+      startProcesses(current, logNodes, attached);
+      current.waitUntilReady(logNodes, progress);
     }
-    startProcesses(nodes, attached);
-    cluster.waitUntilReady(nodes, progress);
-
-    new ClusterLiveSources(cluster).waitUntilStreaming(progress);
+    startProcesses(current, nodes, attached);
+    current.waitUntilReady(nodes, progress);
+    new ClusterLiveSources(current).waitUntilStreaming(progress);
     progress.finish(nodes.size() + " nodes ready");
   }
 
-  private synchronized void startProcesses(List<NodeConfig> nodes, boolean attached)
+  /** Starts the commit log, which knows the definition that the other nodes will run. */
+  void startLog(LocalCluster current) throws IOException, InterruptedException {
+    List<NodeConfig> logNodes = current.getConfig().getNodes(Topology.Role.COMMIT_LOG);
+    startProcesses(current, logNodes, false);
+    current.waitUntilReady(logNodes, new Progress("Starting"));
+  }
+
+  private synchronized void startProcesses(
+      LocalCluster current, List<NodeConfig> nodes, boolean attached)
       throws IOException, InterruptedException {
     if (isClosed) {
       throw new InterruptedException();
     }
-    cluster.getProcesses().startNodes(nodes, attached);
+    current.getProcesses().startNodes(nodes, attached);
   }
 
   public synchronized void markLoaded() {

@@ -137,9 +137,7 @@ public record ClusterViews(LocalCluster cluster) {
               .formatted(
                   replica.view(),
                   replica.node().getName(),
-                  status == null
-                      ? "the node is down, or has an older federation file"
-                      : status.problem());
+                  status == null ? "the node is down" : status.problem());
         }
       }
       progress.update(describeProgress(replicas));

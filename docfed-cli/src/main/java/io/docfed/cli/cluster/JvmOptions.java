@@ -2,8 +2,8 @@ package io.docfed.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.docfed.cli.io.CommandException;
+import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
-import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Topology;
 import io.docfed.store.embedded.segment.ResidentMemory;
 import io.docfed.view.build.BuildSettings;
@@ -36,7 +36,7 @@ public final class JvmOptions {
 
   /** Returns the options of a node that shares its machine with localNodeCount - 1 others. */
   public static List<String> listOptions(
-      NodeConfig node, Federation federation, int localNodeCount) {
+      NodeConfig node, ClusterConfig config, int localNodeCount) {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     List<String> options =
@@ -108,7 +108,8 @@ public final class JvmOptions {
       }
     }
     if (localNodeCount > Runtime.getRuntime().availableProcessors()
-        && federation.getSources().stream()
+        && config.files() != null
+        && config.federation().getSources().stream()
             .anyMatch(
                 source ->
                     source.name().equals(node.node().source())

@@ -48,17 +48,23 @@ public final class LocalCluster implements AutoCloseable {
   private final NodeProcesses processes;
   private final ClusterConnection connection;
 
-  /** What {@link #configure} and the nodes create for a new cluster. Empty for an existing one. */
+  /** What {@link #create} and the nodes create for a new cluster. Empty for an existing one. */
   private final List<Path> createdPaths;
 
   private LocalCluster(ClusterDirectory directory, ClusterConfig config, List<Path> createdPaths)
       throws IOException {
+    this(directory, new ClusterConnection(config), createdPaths);
+  }
+
+  private LocalCluster(
+      ClusterDirectory directory, ClusterConnection connection, List<Path> createdPaths)
+      throws IOException {
     this.createdPaths = createdPaths;
     this.directory = directory;
-    this.config = config;
+    this.connection = connection;
+    config = connection.getConfig();
     localNodes = directory.listLocalNodes(config);
     processes = new NodeProcesses(directory, config);
-    connection = new ClusterConnection(config);
   }
 
   public static LocalCluster open(Path path) throws IOException {
@@ -69,53 +75,74 @@ public final class LocalCluster implements AutoCloseable {
   /**
    * Opens the cluster to inspect or stop its nodes, also while its federation file is being edited.
    */
-  static LocalCluster openAsWritten(Path path) throws IOException {
+  public static LocalCluster openAsWritten(Path path) throws IOException {
     ClusterDirectory directory = ClusterDirectory.open(path);
     return new LocalCluster(directory, directory.loadWrittenConfig(), List.of());
   }
 
-  /**
-   * Creates the directory of a cluster on loopback, or updates an existing one. Starts nothing, and
-   * changes nothing if the federation does not fit the stored data.
-   */
-  public static LocalCluster configure(Path path, String federationText, LocalLayout layout)
+  /** Opens the cluster with its active definition, which the files need not have. */
+  public static LocalCluster openActive(Path path) throws IOException {
+    try (LocalCluster cluster = openAsWritten(path)) {
+      return cluster.connectToActiveDefinition();
+    }
+  }
+
+  /** See {@link ClusterConnection#connectToActiveDefinition}. */
+  LocalCluster connectToActiveDefinition() throws IOException {
+    return new LocalCluster(directory, connection.connectToActiveDefinition(), List.of());
+  }
+
+  /** Creates the directory of a cluster on loopback. Starts nothing. */
+  public static LocalCluster create(Path path, String federationText, LocalLayout layout)
       throws IOException {
     ClusterDirectory directory = new ClusterDirectory(path);
-    Federation declared = FederationLoader.parse(federationText);
-    ClusterConfig previous = directory.findConfig();
-    Federation federation =
-        previous == null
-            ? declared
-            : new ClusterEdit(directory, previous).addClusterRanges(declared);
-    List<NodeConfig> nodes = layout.createNodes(federation, previous);
-    List<Path> createdPaths = previous == null ? directory.listAbsentPaths() : List.of();
-    String preamble;
-    if (previous == null) {
-      directory.checkUnused(federationText);
-      checkPortsAreFree(nodes);
-      directory.getStartMarker().create();
-      String token = Tokens.generateToken();
-      DurableFiles.writeString(directory.getAdminTokenFile(), token + "\n");
-      DurableFiles.writeString(directory.getSecretFile(), Tokens.generateToken() + "\n");
-      preamble = ClusterDirectory.formatPreamble(Tokens.hashToken(token));
-    } else {
-      checkUpdate(directory, previous, federation, nodes);
-      // The command can then be repeated if it stops between the writes of the two files.
-      directory.saveWrittenFederation(previous.federationText());
-      // Keeps the sections that an operator added, such as the mediator's settings.
-      preamble =
-          Files.readString(directory.getClusterFile())
-                  .replaceAll("(?m)^(shards|nodes):.*\\R?(^[ #].*\\R?)*+", "")
-                  .stripTrailing()
-              + "\n";
-    }
-    directory.writeConfig(
-        preamble + ClusterConfig.formatPlacement(federation, nodes), federationText);
-    directory.saveWrittenFederation(federationText);
+    Federation federation = FederationLoader.parse(federationText);
+    List<NodeConfig> nodes = layout.createNodes(federation, null);
+    List<Path> createdPaths = directory.listAbsentPaths();
+    directory.checkUnused(federationText);
+    checkPortsAreFree(nodes);
+    directory.getStartMarker().create();
+    String token = Tokens.generateToken();
+    DurableFiles.writeString(directory.getAdminTokenFile(), token + "\n");
+    DurableFiles.writeString(directory.getSecretFile(), Tokens.generateToken() + "\n");
+    directory.installFiles(
+        ClusterDirectory.formatPreamble(Tokens.hashToken(token))
+            + ClusterConfig.formatPlacement(federation, nodes),
+        federationText);
     return new LocalCluster(directory, directory.loadConfig(), createdPaths);
   }
 
-  /** Returns whether {@link #configure} created this cluster. */
+  /** Opens a cluster on loopback, and moves it to {@code port} if it is stopped and has another. */
+  public static LocalCluster openOnPort(Path path, int port) throws IOException {
+    ClusterDirectory directory = ClusterDirectory.open(path);
+    if (Files.exists(directory.getHostFile())) {
+      throw new CommandException(
+          directory.path()
+              + " is one machine of a planned cluster; start it with `docfed cluster start`");
+    }
+    ClusterConfig previous = directory.loadWrittenConfig();
+    NodeProcesses processes = new NodeProcesses(directory, previous);
+    List<NodeConfig> stopped =
+        previous.nodes().stream()
+            .filter(node -> processes.findProcess(node.getName()).isEmpty())
+            .toList();
+    if (port == LocalLayout.choosePort(null, previous)) {
+      checkPortsAreFree(stopped);
+      return openAsWritten(path);
+    }
+    if (stopped.size() < previous.nodes().size()) {
+      throw new CommandException(
+          "--port would move running nodes; run `docfed cluster down` first");
+    }
+    LocalLayout layout = new LocalLayout(port, null, null, null, null, null, null);
+    checkPortsAreFree(layout.createNodes(previous.federation(), previous));
+    DurableFiles.writeString(
+        directory.getClusterFile(),
+        directory.formatClusterFile(previous, previous.federation(), layout));
+    return openAsWritten(path);
+  }
+
+  /** Returns whether {@link #create} created this cluster. */
   boolean isNew() {
     return !createdPaths.isEmpty();
   }
@@ -160,9 +187,7 @@ public final class LocalCluster implements AutoCloseable {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       return executor
           .invokeAll(
-              nodes.stream()
-                  .<Callable<NodeStatus>>map(node -> () -> fetchStatus(node, false))
-                  .toList())
+              nodes.stream().<Callable<NodeStatus>>map(node -> () -> fetchStatus(node)).toList())
           .stream()
           .map(Future::resultNow)
           .toList();
@@ -172,22 +197,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Waits until all the nodes are ready. Fails if a local one exits, or after a timeout. */
   public void waitUntilReady(List<NodeConfig> nodes, Progress progress)
       throws IOException, InterruptedException {
-    waitUntilReady(nodes, false, progress);
-  }
-
-  /** Like {@link #waitUntilReady}, and until every source's edit has taken effect. */
-  void waitUntilActive(List<NodeConfig> nodes, Progress progress)
-      throws IOException, InterruptedException {
-    waitUntilReady(nodes, true, progress);
-  }
-
-  private void waitUntilReady(List<NodeConfig> nodes, boolean awaitsEdits, Progress progress)
-      throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(READY_TIMEOUT);
     Map<NodeConfig, Deadline> mismatchDeadlines = new HashMap<>();
     for (int readyCount = 0; readyCount < nodes.size(); ) {
       NodeConfig node = nodes.get(readyCount);
-      NodeStatus status = fetchStatus(node, awaitsEdits);
+      NodeStatus status = fetchStatus(node);
       if (status.isReady()) {
         readyCount++;
         continue;
@@ -244,6 +258,7 @@ public final class LocalCluster implements AutoCloseable {
     processes.stopNodes(
         localNodes.stream().filter(node -> node.getRole() == Topology.Role.MEDIATOR).toList());
     processes.stopNodes(localNodes);
+    processes.stopOtherNodes();
   }
 
   /** Closes the connections. The nodes keep running. */
@@ -252,7 +267,7 @@ public final class LocalCluster implements AutoCloseable {
     connection.close();
   }
 
-  private NodeStatus fetchStatus(NodeConfig node, boolean awaitsEdits) throws InterruptedException {
+  private NodeStatus fetchStatus(NodeConfig node) throws InterruptedException {
     boolean isLocal = localNodes.contains(node);
     Long pid =
         isLocal
@@ -263,8 +278,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     ClusterConnection.Readiness readiness = connection.fetchReadiness(node);
     String reason = readiness.reason();
-    boolean isReady =
-        readiness.isReady() && !(awaitsEdits && readiness.code() == Code.DEFINITION_PENDING);
+    boolean isReady = readiness.isReady();
     boolean isUnreachable = !isLocal && readiness.code() == null;
     return new NodeStatus(
         node,
@@ -274,33 +288,7 @@ public final class LocalCluster implements AutoCloseable {
         readiness.code());
   }
 
-  private static void checkUpdate(
-      ClusterDirectory directory,
-      ClusterConfig previous,
-      Federation federation,
-      List<NodeConfig> nodes)
-      throws IOException {
-    if (Files.exists(directory.getHostFile())) {
-      throw new CommandException(
-          directory.path()
-              + " is one machine of a planned cluster; start it with `docfed cluster start`");
-    }
-    new ClusterEdit(directory, previous).checkFederation(federation);
-    NodeProcesses processes = new NodeProcesses(directory, previous);
-    for (NodeConfig node : previous.nodes()) {
-      if (nodes.stream().noneMatch(retained -> retained.node().equals(node.node()))
-          && processes.findProcess(node.getName()).isPresent()) {
-        throw new CommandException(
-            "these options remove or move the running node "
-                + node.getName()
-                + "; run `docfed cluster down` first");
-      }
-    }
-    checkPortsAreFree(
-        nodes.stream().filter(node -> processes.findProcess(node.getName()).isEmpty()).toList());
-  }
-
-  private static void checkPortsAreFree(List<NodeConfig> nodes) throws IOException {
+  static void checkPortsAreFree(List<NodeConfig> nodes) throws IOException {
     for (NodeConfig node : nodes) {
       for (HostAndPort address : node.listAddresses()) {
         try (ServerSocket socket = new ServerSocket()) {

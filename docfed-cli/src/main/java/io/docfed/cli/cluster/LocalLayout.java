@@ -75,6 +75,11 @@ public record LocalLayout(
         requestedPort, previous == null ? DEFAULT_PORT : getPort(previous));
   }
 
+  /** Returns the layout that keeps the nodes of a cluster, and adds those of further shards. */
+  static LocalLayout keepNodes(ClusterConfig config) {
+    return new LocalLayout(getPort(config), null, null, null, null, null, null);
+  }
+
   /** Returns the first mediator's HTTP port in a cluster that this class configured. */
   private static int getPort(ClusterConfig config) {
     return config.getNodes(Topology.Role.COMMIT_LOG).getFirst().node().port() - LOG_OFFSET;

@@ -1,5 +1,6 @@
 package io.docfed.cli.cluster;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.cli.io.CommandException;
@@ -20,15 +21,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Starts, finds and stops the node processes of one cluster directory. */
 public final class NodeProcesses {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+  private static final String PID_SUFFIX = ".pid";
   private static final long POLL_MILLIS = 25;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final List<String> NODE_COMMAND = List.of("io.docfed.cli.Main", "node");
@@ -161,14 +168,44 @@ public final class NodeProcesses {
    * Asks the nodes to drain and exit, kills those that have not after a timeout, and waits for all.
    */
   public void stopNodes(List<NodeConfig> nodes) throws InterruptedException {
+    stopProcesses(Lists.transform(nodes, NodeConfig::getName), getExitTimeout(nodes));
+  }
+
+  /** Stops the nodes that this directory has started, and that its cluster file no longer has. */
+  void stopOtherNodes() throws InterruptedException {
+    String[] files =
+        Objects.requireNonNullElse(directory.getRunDirectory().toFile().list(), new String[0]);
+    Set<String> names = new HashSet<>();
+    Stream.of(files)
+        .filter(name -> name.endsWith(PID_SUFFIX))
+        .forEach(name -> names.add(name.substring(0, name.length() - PID_SUFFIX.length())));
+    config.nodes().forEach(node -> names.remove(node.getName()));
+    stopProcesses(names, STOP_TIMEOUT);
+  }
+
+  /** Throws if one of the nodes has exited. */
+  void checkRunning(List<NodeConfig> nodes) {
+    for (NodeConfig node : nodes) {
+      if (findProcess(node.getName()).isEmpty()) {
+        try {
+          throw createExitError(node.getName());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+  }
+
+  private void stopProcesses(Collection<String> names, Duration exitTimeout)
+      throws InterruptedException {
     for (boolean force : new boolean[] {false, true}) {
-      nodes.forEach(
-          node ->
-              findProcess(node.getName())
+      names.forEach(
+          name ->
+              findProcess(name)
                   .ifPresent(force ? ProcessHandle::destroyForcibly : ProcessHandle::destroy));
-      Deadline deadline = Deadline.after(force ? STOP_TIMEOUT : getExitTimeout(nodes));
+      Deadline deadline = Deadline.after(force ? STOP_TIMEOUT : exitTimeout);
       while (!deadline.isExpired()) {
-        if (nodes.stream().allMatch(node -> findProcess(node.getName()).isEmpty())) {
+        if (names.stream().allMatch(name -> findProcess(name).isEmpty())) {
           return;
         }
         Thread.sleep(POLL_MILLIS);
@@ -244,8 +281,7 @@ public final class NodeProcesses {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-Djava.library.path=" + JvmOptions.extractRocksDbLibrary(real));
-    command.addAll(
-        JvmOptions.listOptions(node, config.federation(), real.listLocalNodes(config).size()));
+    command.addAll(JvmOptions.listOptions(node, config, real.listLocalNodes(config).size()));
     command.addAll(listNodeArguments(node.getName()));
     if (attached) {
       command.add("--exit-on-end-of-input");
@@ -301,6 +337,6 @@ public final class NodeProcesses {
   }
 
   private Path getPidFile(String nodeName) {
-    return directory.getRunDirectory().resolve(nodeName + ".pid");
+    return directory.getRunDirectory().resolve(nodeName + PID_SUFFIX);
   }
 }

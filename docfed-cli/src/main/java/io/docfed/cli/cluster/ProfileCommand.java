@@ -36,7 +36,7 @@ final class ProfileCommand implements Callable<Integer> {
     if (durationSeconds < 1) {
       throw new CommandException("--duration must be positive, but is " + durationSeconds);
     }
-    try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
+    try (LocalCluster cluster = LocalCluster.openActive(dataDirectory.getPath())) {
       List<NodeConfig> nodes =
           cluster.getLocalNodes().stream()
               .filter(node -> node.getRole() == Topology.Role.SOURCE)

@@ -19,12 +19,12 @@ final class RollingRestart {
 
   private RollingRestart() {}
 
-  /** Mediators come last, so that none uses a field or an index that a source does not have yet. */
+  /** Mediators come last, so that they warm up on nodes that keep running. */
   static void restartNodes(LocalCluster cluster, List<NodeConfig> nodes)
       throws IOException, InterruptedException {
     cluster.getProcesses().checkNotSupervised(nodes);
     Map<NodeConfig, Deadline> warmUpEnds = new HashMap<>();
-    // A mediator with an outdated federation file becomes ready only through its own restart.
+    // A mediator that is not ready may need its own restart to become so.
     List<NodeConfig> unreadyMediators = listUnreadyMediators(cluster, nodes);
     // Taking the first replica of every shard before any second one overlaps their warm-ups.
     Comparator<NodeConfig> order =

@@ -1,7 +1,7 @@
 package io.docfed.cli.cluster;
 
+import io.docfed.cli.change.ClusterChange;
 import io.docfed.cli.io.CommandException;
-import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.mediator.load.CsvOptions;
@@ -107,57 +107,93 @@ final class UpCommand implements Callable<Integer> {
             heaps.getSourceHeap(),
             viewNodeCount,
             viewReplicaCount);
-    try (LocalCluster cluster =
-            LocalCluster.configure(directory.path(), Files.readString(file), layout);
+    try (LocalCluster initial =
+            previous == null
+                ? LocalCluster.create(directory.path(), Files.readString(file), layout)
+                : LocalCluster.openOnPort(directory.path(), layout.port());
         FileChannel _ = loadsDocuments() ? directory.lockFirstImport() : null;
-        ClusterStartup startup = new ClusterStartup(cluster)) {
-      List<NodeConfig> outdated = cluster.getProcesses().listOutdatedNodes(cluster.getLocalNodes());
-      startup.startNodes(
-          cluster.getLocalNodes().stream().filter(node -> !outdated.contains(node)).toList(),
-          false);
-      ClusterImport firstImport = new ClusterImport(cluster, directory.getStartMarker());
-      if (!importFiles.isEmpty()) {
-        firstImport.importFiles(importFiles, CsvOptions.DEFAULT);
-      } else if (dossierCount != null) {
-        firstImport.importGenerated(seed, dossierCount);
-      }
-      startup.disableRollback();
-      RollingRestart.restartNodes(cluster, outdated);
+        ClusterStartup startup = new ClusterStartup(initial)) {
       if (previous != null) {
-        // An edit takes effect only once the mediators have restarted.
-        Progress progress = new Progress("Applying the edit");
-        cluster.waitUntilActive(cluster.getLocalNodes(), progress);
-        if (!outdated.isEmpty()) {
-          progress.finish("ready");
-        }
+        startup.startLog(initial);
+        applyEdit(directory, file, layout);
       }
-      if (!skipsViewWait) {
-        new ClusterViews(cluster).awaitOrWarn();
-        // The mediators of a new cluster started without data to warm up on.
-        if (previous == null || loadsDocuments()) {
-          ClusterWarmUp.warmUpMediators(cluster);
-        }
+      try (LocalCluster cluster = LocalCluster.open(directory.path())) {
+        startCluster(cluster, startup, previous == null);
       }
-      for (NodeStatus status :
-          cluster.fetchStatuses(cluster.getConfig().getNodes(Topology.Role.SOURCE))) {
-        if (status.isReady() && status.detail() != null) {
-          System.err.println(
-              "docfed: node " + status.node().getName() + " is ready, but " + status.detail());
-        }
-      }
-      directory.getStartMarker().delete();
-      for (NodeConfig mediator : cluster.getConfig().getNodes(Topology.Role.MEDIATOR)) {
-        System.out.println(
-            mediator.getName()
-                + ": "
-                + cluster.getConfig().getUrl(mediator)
-                + ", postgresql://"
-                + mediator.postgres()
-                + "/docfed");
-      }
-      System.out.println("Token: " + directory.getAdminTokenFile());
     }
     return 0;
+  }
+
+  /** Changes the definition to the file and the options, unless the file is merely outdated. */
+  private void applyEdit(ClusterDirectory directory, Path file, LocalLayout layout)
+      throws IOException, InterruptedException {
+    try (DefinitionUpdate update = new DefinitionUpdate(directory, file)) {
+      ClusterChange change = update.getChange();
+      String text = Files.readString(file);
+      boolean isOutdated =
+          federationFile == null
+              && !text.equals(change.getActive().federationText())
+              && !directory.isFederationEdited()
+              && change.listVersions().stream()
+                  .anyMatch(version -> version.federationText().equals(text));
+      DefinitionUpdate.Target target =
+          isOutdated
+              ? update.createTarget(change.getActive(), layout)
+              : update.createTarget(file, layout);
+      if (!target.plan().steps().isEmpty()) {
+        DefinitionUpdate.printPlan(target.plan(), System.err);
+      }
+      if (target.plan().discardsData()) {
+        throw new CommandException(
+            "the edit discards data, which only `docfed cluster apply` does; start the cluster with its previous file first");
+      }
+      update.apply(target, true);
+    }
+  }
+
+  private void startCluster(LocalCluster cluster, ClusterStartup startup, boolean isNew)
+      throws IOException, InterruptedException {
+    ClusterDirectory directory = cluster.getDirectory();
+    List<NodeConfig> outdated = cluster.getProcesses().listOutdatedNodes(cluster.getLocalNodes());
+    startup.startNodes(
+        cluster,
+        cluster.getLocalNodes().stream().filter(node -> !outdated.contains(node)).toList(),
+        false);
+    ClusterImport firstImport = new ClusterImport(cluster, directory.getStartMarker());
+    if (!importFiles.isEmpty()) {
+      firstImport.importFiles(importFiles, CsvOptions.DEFAULT);
+    } else if (dossierCount != null) {
+      firstImport.importGenerated(seed, dossierCount);
+    }
+    startup.disableRollback();
+    RollingRestart.restartNodes(cluster, outdated);
+
+    if (!skipsViewWait) {
+      new ClusterViews(cluster).awaitOrWarn();
+      // The mediators of a new cluster started without data to warm up on.
+      if (isNew || loadsDocuments()) {
+        ClusterWarmUp.warmUpMediators(cluster);
+      }
+    }
+    for (NodeStatus status :
+        cluster.fetchStatuses(cluster.getConfig().getNodes(Topology.Role.SOURCE))) {
+      if (status.isReady() && status.detail() != null) {
+        System.err.println(
+            "docfed: node " + status.node().getName() + " is ready, but " + status.detail());
+      }
+    }
+    directory.getStartMarker().delete();
+
+    for (NodeConfig mediator : cluster.getConfig().getNodes(Topology.Role.MEDIATOR)) {
+      System.out.println(
+          mediator.getName()
+              + ": "
+              + cluster.getConfig().getUrl(mediator)
+              + ", postgresql://"
+              + mediator.postgres()
+              + "/docfed");
+    }
+    System.out.println("Token: " + directory.getAdminTokenFile());
   }
 
   private boolean loadsDocuments() {

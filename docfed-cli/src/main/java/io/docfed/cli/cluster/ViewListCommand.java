@@ -29,7 +29,7 @@ public final class ViewListCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
+    try (LocalCluster cluster = LocalCluster.openActive(dataDirectory.getPath())) {
       ClusterViews views = new ClusterViews(cluster);
       String problem = shouldWait ? views.awaitViews() : null;
       if (json) {

@@ -5,15 +5,24 @@ import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
+import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.ClusterFiles;
+import io.docfed.definition.DefinitionLog;
+import io.docfed.definition.LocalSettings;
+import io.docfed.definition.NodeDefinition;
+import io.docfed.model.Deadline;
 import io.docfed.model.Suggestions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.ShardRange;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.config.ShardRangeReader;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Topology;
 import io.docfed.server.ServerOptions;
+import io.docfed.source.node.migration.SourceRecords;
 import io.docfed.source.store.Hosts;
 import io.docfed.view.node.ViewLayout;
 import java.io.IOException;
@@ -25,7 +34,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,14 +41,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cluster file: a federation, the nodes that run it, and their credentials.
  *
- * @param federation with the shard and replica counts of this cluster
- * @param federationText the content of the federation file
+ * @param files null if the file names no federation, which a node then reads from the commit log
  * @param mediatorSettings the {@code mediator} section, which the server reads
  * @param baseDirectory where the file's relative paths start
  */
 public record ClusterConfig(
-    Federation federation,
-    String federationText,
+    @Nullable ClusterFiles files,
     List<NodeConfig> nodes,
     Path secretFile,
     String adminTokenHash,
@@ -59,17 +65,42 @@ public record ClusterConfig(
 
   /** Uses {@code replacement}, unless it is null, instead of the federation file that is named. */
   public static ClusterConfig load(Path file, @Nullable Path replacement) throws IOException {
-    ConfigNode root = ConfigNode.load(file);
+    ConfigNode root = readRoot(ConfigNode.load(file));
+    Path federationFile =
+        replacement != null
+            ? replacement
+            : root.find("federation")
+                .map(name -> file.resolveSibling(name.asString()))
+                .orElse(null);
+    return federationFile == null
+        ? create(file, root, null)
+        : create(file, root, federationFile.toString(), ConfigNode.readText(federationFile));
+  }
+
+  /** Loads only what a commit-log node needs, which an edit of the federation cannot invalidate. */
+  public static ClusterConfig loadWithoutFederation(Path file) throws IOException {
+    return create(file, readRoot(ConfigNode.load(file)), null);
+  }
+
+  /** Like {@link #load}, for texts that are not written yet. */
+  public static ClusterConfig parse(
+      Path file, String text, String federationName, String federationText) {
+    return create(
+        file, readRoot(ConfigNode.parse(file.toString(), text)), federationName, federationText);
+  }
+
+  private static ConfigNode readRoot(ConfigNode root) {
     if (root.find("document").isPresent()) {
       throw root.createError(
           "this is a federation file; expected a cluster file, as `docfed cluster plan` and `docfed cluster up` write it");
     }
-    root.checkKeys(
+    return root.checkKeys(
         "federation", "secret_file", "admin_token_sha256", "tls", "mediator", "shards", "nodes");
-    Path federationFile =
-        Objects.requireNonNullElse(
-            replacement, file.resolveSibling(root.get("federation").asString()));
-    Federation declared = FederationLoader.load(federationFile);
+  }
+
+  private static ClusterConfig create(
+      Path file, ConfigNode root, String federationName, String federationText) {
+    Federation declared = FederationLoader.parse(federationName, federationText);
     Map<String, ConfigNode> shards = root.getMap("shards");
     shards.forEach((name, entry) -> NodeConfig.getSource(declared, name, entry));
     Federation sharded =
@@ -83,26 +114,110 @@ public record ClusterConfig(
                       ShardRangeReader.readRanges(entry, declared.getSchema(), source),
                       source.replicaCount());
             });
-    List<NodeConfig> nodes = readNodes(root.get("nodes"), sharded);
-    Topology topology = new Topology(Lists.transform(nodes, NodeConfig::node));
-    checkTopology(root.get("nodes"), topology, sharded);
+    Topology topology =
+        new Topology(Lists.transform(readNodes(root.get("nodes"), sharded), NodeConfig::node));
+    checkShardsHaveNodes(root.get("nodes"), topology, sharded);
+    Federation placed =
+        FederationLoader.applyPlacement(
+            sharded,
+            source ->
+                source.withPlacement(
+                    source.ranges(), topology.getReplicas(source.name(), 0).size()));
+    return create(file, root, new ClusterFiles(federationText, placed, topology));
+  }
+
+  private static ClusterConfig create(Path file, ConfigNode root, @Nullable ClusterFiles files) {
+    List<NodeConfig> nodes = readNodes(root.get("nodes"), null);
+    long logCount =
+        nodes.stream().filter(node -> node.getRole() == Topology.Role.COMMIT_LOG).count();
+    if (logCount != LOG_NODE_COUNT) {
+      throw root.get("nodes")
+          .createError("expected " + LOG_NODE_COUNT + " commit-log nodes, found " + logCount);
+    }
     ConfigNode tokenHash = root.get("admin_token_sha256");
     if (!tokenHash.asString().matches("[0-9a-f]{64}")) {
       throw tokenHash.createError("expected a SHA-256 hash as 64 lowercase hexadecimal digits");
     }
     return new ClusterConfig(
-        FederationLoader.applyPlacement(
-            sharded,
-            source ->
-                source.withPlacement(
-                    source.ranges(), topology.getReplicas(source.name(), 0).size())),
-        Files.readString(federationFile),
+        files,
         nodes,
         file.resolveSibling(root.get("secret_file").asString()),
         tokenHash.asString(),
         readTls(file, root, nodes),
         root.find("mediator"),
         file.resolveSibling(""));
+  }
+
+  public ClusterFiles getFiles() {
+    if (files == null) {
+      throw new CommandException("this command needs a cluster file with the key \"federation\"");
+    }
+    return files;
+  }
+
+  /** Returns the federation of the files, with the shard and replica counts of this cluster. */
+  public Federation federation() {
+    return getFiles().federation();
+  }
+
+  public String federationText() {
+    return getFiles().federationText();
+  }
+
+  public LocalSettings getLocalSettings() {
+    return new LocalSettings(getTopology(), files);
+  }
+
+  /** Returns the active definition. The files become the first one if the log has none. */
+  public NodeDefinition readActiveDefinition(DefinitionLog definitions, Deadline deadline) {
+    ClusterDefinition active =
+        files == null
+            ? definitions.findActive(deadline)
+            : definitions.readOrInitialize(files, SourceRecords::checkFits, deadline);
+    if (active == null) {
+      throw new CommandException(
+          "the cluster has no definition yet, and this cluster file has no key \"federation\"");
+    }
+    return definitions.resolve(active, getLocalSettings(), deadline);
+  }
+
+  /** Returns this configuration with the definition's federation, sources and view nodes. */
+  public ClusterConfig withDefinition(NodeDefinition definition) {
+    List<NodeConfig> merged = new ArrayList<>(getNodes(Topology.Role.MEDIATOR));
+    definition.topology().nodes().stream()
+        .filter(node -> node.role() != Topology.Role.MEDIATOR)
+        .forEach(node -> merged.add(new NodeConfig(node, null, null, null)));
+    return new ClusterConfig(
+        new ClusterFiles(
+            definition.definition().federationText(),
+            definition.federation(),
+            definition.topology()),
+        merged,
+        secretFile,
+        adminTokenHash,
+        tls,
+        mediatorSettings,
+        baseDirectory);
+  }
+
+  /** Returns the federation with the ranges that an operator added only to the cluster file. */
+  public Federation keepAddedRanges(Federation edited) {
+    Federation declared = FederationLoader.parse(federationText());
+    return FederationLoader.applyPlacement(
+        edited,
+        source -> {
+          Source placed = federation().findSource(source.name());
+          Source before = declared.findSource(source.name());
+          List<ShardRange> ranges = new ArrayList<>(source.ranges());
+          if (placed != null
+              && before != null
+              && before.ranges().size() <= ranges.size()
+              && ranges.size() < placed.ranges().size()
+              && ranges.getLast().hasSameShards(placed.ranges().get(ranges.size() - 1))) {
+            ranges.addAll(placed.ranges().subList(ranges.size(), placed.ranges().size()));
+          }
+          return source.withPlacement(List.copyOf(ranges), source.replicaCount());
+        });
   }
 
   /** Returns the {@code shards} and {@code nodes} sections of a cluster file. */
@@ -178,34 +293,14 @@ public record ClusterConfig(
   }
 
   /**
-   * Returns a hash of all that the node reads from this configuration. While it is unchanged, the
-   * node needs no restart.
+   * Returns a hash of all that the node reads from the files instead of the commit log. While it is
+   * unchanged, the node needs no restart.
    */
   public String computeFingerprint(NodeConfig node) {
     List<Object> parts =
         new ArrayList<>(List.of(node, getNodes(Topology.Role.COMMIT_LOG), String.valueOf(tls)));
-    switch (node.getRole()) {
-      case COMMIT_LOG -> {}
-      case MEDIATOR ->
-          parts.addAll(
-              List.of(
-                  federationText,
-                  getTopology(),
-                  adminTokenHash,
-                  mediatorSettings.map(ConfigNode::toPlainMap)));
-      case VIEW ->
-          parts.addAll(
-              List.of(
-                  federationText, getNodes(Topology.Role.SOURCE), getNodes(Topology.Role.VIEW)));
-      case SOURCE -> {
-        String source = Objects.requireNonNull(node.node().source());
-        ConfigNode root = ConfigNode.parse("federation", federationText);
-        Map<String, Object> ownSections = root.toPlainMap();
-        ownSections.remove("materialized_views");
-        ownSections.put("sources", root.get("sources").get(source).toPlainMap());
-        parts.addAll(
-            List.of(ownSections, getTopology().getReplicas(source, node.node().shardIndex())));
-      }
+    if (node.getRole() == Topology.Role.MEDIATOR) {
+      parts.addAll(List.of(adminTokenHash, mediatorSettings.map(ConfigNode::toPlainMap)));
     }
     return Hashing.sha256().hashString(parts.toString(), StandardCharsets.UTF_8).toString();
   }
@@ -226,7 +321,7 @@ public record ClusterConfig(
     return new MediatorClient(getUrl(mediator), token, listTrustedCertificates());
   }
 
-  private static List<NodeConfig> readNodes(ConfigNode section, Federation federation) {
+  private static List<NodeConfig> readNodes(ConfigNode section, @Nullable Federation federation) {
     List<NodeConfig> nodes = new ArrayList<>();
     Map<HostAndPort, String> namesByAddress = new HashMap<>();
     section
@@ -245,12 +340,8 @@ public record ClusterConfig(
     return List.copyOf(nodes);
   }
 
-  private static void checkTopology(ConfigNode section, Topology topology, Federation federation) {
-    int logCount = topology.getNodes(Topology.Role.COMMIT_LOG).size();
-    if (logCount != LOG_NODE_COUNT) {
-      throw section.createError(
-          "expected " + LOG_NODE_COUNT + " commit-log nodes, found " + logCount);
-    }
+  private static void checkShardsHaveNodes(
+      ConfigNode section, Topology topology, Federation federation) {
     for (int shard = 0; shard < ViewLayout.countShards(topology); shard++) {
       if (!Lists.transform(topology.getNodes(Topology.Role.VIEW), Topology.Node::shardIndex)
           .contains(shard)) {

@@ -1,9 +1,14 @@
 package io.docfed.cli.node;
 
 import io.docfed.cli.io.MediatorClient;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.commitlog.protocol.LogNodeStatus;
+import io.docfed.definition.DefinitionLog;
+import io.docfed.definition.NodeDefinition;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
@@ -24,9 +29,6 @@ public final class ClusterConnection implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_EVENT_LOOPS = 4;
 
-  /** The documented value of a mediator's {@code GET /health}. */
-  private static final String OUTDATED_HEALTH_STATUS = "federation file outdated";
-
   /**
    * Whether a node serves.
    *
@@ -42,16 +44,34 @@ public final class ClusterConnection implements AutoCloseable {
   }
 
   private final ClusterConfig config;
+  private final Transport rootTransport;
   private final Transport transport;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, MediatorClient> mediators = new HashMap<>();
 
   public ClusterConnection(ClusterConfig config) throws IOException {
+    this(config, DefinitionBinding.UNBOUND_VERSION);
+  }
+
+  /**
+   * Returns a new connection whose configuration has the active definition. Its calls fail with a
+   * DefinitionChangedException once a later one is active.
+   */
+  public ClusterConnection connectToActiveDefinition() throws IOException {
+    try (CommitLog log = CommitLogs.connectWithoutFederation(config.getTopology(), rootTransport)) {
+      NodeDefinition active =
+          config.readActiveDefinition(new DefinitionLog(log), Deadline.createUnlimited());
+      return new ClusterConnection(config.withDefinition(active), active.getVersion());
+    }
+  }
+
+  private ClusterConnection(ClusterConfig config, long definitionVersion) throws IOException {
     this.config = config;
-    transport =
+    rootTransport =
         new Transport(
             config.readCredentials(),
             Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors()));
+    transport = rootTransport.bindTo(DefinitionBinding.of(definitionVersion));
     for (NodeConfig mediator : config.getNodes(Topology.Role.MEDIATOR)) {
       mediators.put(mediator.getName(), config.createClient(mediator, ""));
     }
@@ -103,12 +123,7 @@ public final class ClusterConnection implements AutoCloseable {
               client.send(client.createRequest("/health").timeout(PROBE_TIMEOUT));
           String status =
               health.body().path("status").asText("GET /health returns " + health.status());
-          yield health.status() == 200
-              ? Readiness.READY
-              : new Readiness(
-                  false,
-                  status,
-                  status.equals(OUTDATED_HEALTH_STATUS) ? Code.DEFINITION_REFUSED : Code.STARTING);
+          yield health.status() == 200 ? Readiness.READY : Readiness.createStarting(status);
         }
       };
     } catch (DocfedException | IOException e) {
@@ -123,6 +138,6 @@ public final class ClusterConnection implements AutoCloseable {
   @Override
   public void close() {
     mediators.values().forEach(MediatorClient::close);
-    transport.close();
+    rootTransport.close();
   }
 }

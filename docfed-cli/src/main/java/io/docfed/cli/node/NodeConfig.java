@@ -78,7 +78,8 @@ public record NodeConfig(
         + "}";
   }
 
-  static NodeConfig read(String name, ConfigNode entry, Federation federation) {
+  /** Checks a source node against the federation, unless that is null. */
+  static NodeConfig read(String name, ConfigNode entry, @Nullable Federation federation) {
     if (!NAME.matcher(name).matches()) {
       throw entry.createError("a node's name must match " + NAME);
     }
@@ -89,11 +90,11 @@ public record NodeConfig(
       case COMMIT_LOG -> entry.checkKeys("role", "address", "heap");
       case SOURCE -> entry.checkKeys("role", "address", "heap", "source", "shard");
     }
-    Source source =
-        role == Topology.Role.SOURCE
-            ? getSource(federation, entry.get("source").asString(), entry)
-            : null;
-    int shardCount = source == null ? FederationLoader.MAX_SHARDS : source.getShardCount();
+    String sourceName = role == Topology.Role.SOURCE ? entry.get("source").asString() : null;
+    int shardCount =
+        sourceName == null || federation == null
+            ? FederationLoader.MAX_SHARDS
+            : getSource(federation, sourceName, entry).getShardCount();
     int shard = entry.find("shard").map(number -> number.asInt(0, shardCount - 1)).orElse(0);
     String heap = entry.find("heap").map(ConfigNode::asString).orElse(null);
     if (heap != null && !HEAP_SIZE.matcher(heap).matches()) {
@@ -101,13 +102,7 @@ public record NodeConfig(
     }
     HostAndPort address = readAddress(entry.get("address"));
     return new NodeConfig(
-        new Topology.Node(
-            name,
-            role,
-            source == null ? null : source.name(),
-            shard,
-            address.getHost(),
-            address.getPort()),
+        new Topology.Node(name, role, sourceName, shard, address.getHost(), address.getPort()),
         entry.find("http").map(NodeConfig::readAddress).orElse(null),
         entry.find("postgres").map(NodeConfig::readAddress).orElse(null),
         heap);

@@ -2,10 +2,10 @@ package io.docfed.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.MoreFiles;
 import io.docfed.cli.io.CommandException;
-import io.docfed.model.catalog.Source;
 import io.docfed.rpc.Topology;
-import io.docfed.source.node.definition.DefinitionFile;
+import io.docfed.source.node.SourceNode;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -90,32 +90,32 @@ public final class NodeDirectory implements AutoCloseable {
   private static void checkIdentity(Path file, ClusterConfig config, NodeConfig node)
       throws IOException {
     String sourceName = node.node().source();
-    Source source = sourceName == null ? null : config.federation().findSource(sourceName);
-    String identity =
-        "format "
-            + FORMAT_VERSION
-            + ", "
-            + node.getRoleName()
-            + " "
-            + (source == null
+    String name = "format " + FORMAT_VERSION + ", " + node.getRoleName() + " ";
+    String shortIdentity =
+        name
+            + (sourceName == null
                 ? node.getName()
-                : source
-                    + ", "
-                    + config
-                        .federation()
-                        .getShards(source)
-                        .get(node.node().shardIndex())
-                        .describeIds());
+                : sourceName + ", shard " + node.node().shardIndex());
+    // Without a federation file, the definition alone decides which ids the shard has.
+    String identity =
+        sourceName == null || config.files() == null
+            ? shortIdentity
+            : name
+                + sourceName
+                + ", "
+                + SourceNode.getShard(config.federation(), node.node()).describeIds();
     String stored = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8).strip() : "";
-    if (stored.equals(identity)) {
+    if (stored.equals(identity)
+        || stored.equals(shortIdentity)
+        || (config.files() == null && stored.startsWith(identity + " of "))) {
       return;
     }
     // Mediators and view nodes keep nothing whose meaning depends on the node's name.
     boolean holdsData =
         (node.getRole() == Topology.Role.SOURCE || node.getRole() == Topology.Role.COMMIT_LOG)
-            && new DefinitionFile(file.resolveSibling(DATA_DIRECTORY)).isDirectoryUsed();
+            && isUsed(file.resolveSibling(DATA_DIRECTORY));
     // A source node that was refused at its first start has stored nothing under its identity.
-    if (!stored.isEmpty() && (holdsData || source == null)) {
+    if (!stored.isEmpty() && (holdsData || sourceName == null)) {
       throw new CommandException(
           "%s holds \"%s\", but this node is \"%s\"".formatted(file.getParent(), stored, identity));
     }
@@ -126,5 +126,9 @@ public final class NodeDirectory implements AutoCloseable {
               .formatted(file, identity));
     }
     DurableFiles.writeString(file, identity + "\n");
+  }
+
+  private static boolean isUsed(Path dataDirectory) throws IOException {
+    return Files.exists(dataDirectory) && !MoreFiles.listFiles(dataDirectory).isEmpty();
   }
 }

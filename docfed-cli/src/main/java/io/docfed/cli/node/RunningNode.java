@@ -2,25 +2,28 @@ package io.docfed.cli.node;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import io.docfed.capture.CaptureNode;
 import io.docfed.cli.io.CommandException;
 import io.docfed.commitlog.CommitLog;
-import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.commitlog.raft.CommitLogNode;
 import io.docfed.commitlog.raft.CommitLogSupervisor;
+import io.docfed.definition.NodeDefinition;
+import io.docfed.definition.host.DefinitionHost;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.server.MediatorNode;
 import io.docfed.server.MediatorSettings;
-import io.docfed.source.node.SourceNode;
+import io.docfed.source.node.definition.SourceHost;
+import io.docfed.source.node.migration.SourceRecords;
 import io.docfed.view.build.BuildSettings;
 import io.docfed.view.node.ViewNode;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -99,6 +102,9 @@ public final class RunningNode implements AutoCloseable {
       ClusterConfig config, NodeConfig node, Path path, UnaryOperator<CommitLog> logDecorator)
       throws IOException {
     Credentials credentials = config.readCredentials();
+    DefinitionHost.Bootstrap bootstrap =
+        new DefinitionHost.Bootstrap(
+            node.getName(), config.getLocalSettings(), credentials, SourceRecords::checkFits);
     return switch (node.getRole()) {
       case COMMIT_LOG -> {
         CommitLogSupervisor log =
@@ -110,49 +116,32 @@ public final class RunningNode implements AutoCloseable {
         yield new Service(log, log::isReady, log.getFailure());
       }
       case SOURCE -> {
-        SourceNode source =
-            SourceNode.start(
-                config.federation(), config.getTopology(), node.getName(), credentials, path);
-        Closer resources = Closer.create();
-        resources.register(source::close);
-        try {
-          Transport transport = new Transport(credentials, 1);
-          resources.register(transport::close);
-          CaptureNode.startIfNeeded(
-                  config.federation(), config.getTopology(), node.node(), transport, path)
-              .ifPresent(capture -> resources.register(capture::close));
-        } catch (RuntimeException e) {
-          resources.close();
-          throw e;
-        }
-        yield new Service(resources, source::isReady, source.getFailure());
+        SourceHost source =
+            SourceHost.start(
+                bootstrap,
+                path,
+                (definition, transport) -> startCapture(definition, node, transport, path));
+        yield new Service(source, source::isReady, source.getFailure());
       }
       case VIEW -> {
-        ViewNode view =
-            ViewNode.start(
-                config.federation(),
-                config.getTopology(),
-                node.getName(),
-                credentials,
-                path,
-                BuildSettings.createDefault());
-        yield new Service(view, view.getHost()::isReady, new CompletableFuture<>());
+        ViewNode view = ViewNode.start(bootstrap, path, BuildSettings.createDefault());
+        yield new Service(view, view::isReady, view.getFailure());
       }
       case MEDIATOR -> {
         MediatorNode mediator =
-            MediatorNode.start(
-                config.federation(),
-                config.getTopology(),
-                node.getName(),
-                credentials,
-                path,
-                createMediatorSettings(config, node),
-                transport ->
-                    logDecorator.apply(
-                        CommitLogs.connect(config.federation(), config.getTopology(), transport)));
-        yield new Service(mediator, mediator::isReady, new CompletableFuture<>());
+            MediatorNode.start(bootstrap, path, createMediatorSettings(config, node), logDecorator);
+        yield new Service(mediator, mediator::isReady, mediator.getFailure());
       }
     };
+  }
+
+  private static Closeable startCapture(
+      NodeDefinition definition, NodeConfig node, Transport transport, Path path) {
+    Topology topology = definition.topology();
+    Optional<CaptureNode> capture =
+        CaptureNode.startIfNeeded(
+            definition.federation(), topology, topology.getNode(node.getName()), transport, path);
+    return () -> capture.ifPresent(CaptureNode::close);
   }
 
   private static MediatorSettings createMediatorSettings(ClusterConfig config, NodeConfig node) {

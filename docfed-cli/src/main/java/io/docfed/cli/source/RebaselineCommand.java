@@ -96,7 +96,7 @@ public final class RebaselineCommand implements Callable<Integer> {
         rebaselines.put(
             node,
             new Rebaseline(
-                cluster.getConfig().federation(),
+                cluster.getConfig().getFiles(),
                 getShard(cluster, node),
                 NodeDirectory.resolveDataDirectory(
                     cluster.getDirectory().getNodeDirectory(node.getName())),

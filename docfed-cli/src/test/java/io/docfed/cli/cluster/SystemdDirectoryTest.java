@@ -59,17 +59,6 @@ class SystemdDirectoryTest {
     assertThat(cluster.getNodeDirectory("log")).isEqualTo(root.resolve("config/nodes/log"));
   }
 
-  @Test
-  void restoreDeletesTheDefinitionInAStateDirectory() throws IOException {
-    Path file =
-        Files.createFile(
-            Files.createDirectories(root.resolve("state/shop/data")).resolve("definition"));
-
-    createClusterDirectory().deleteDefinitionFiles(List.of("shop", "mediator-1"));
-
-    assertThat(file).doesNotExist();
-  }
-
   private ClusterDirectory createClusterDirectory() {
     return new ClusterDirectory(root.resolve("config"), root.resolve("state"));
   }

@@ -44,7 +44,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,19 +57,18 @@ final class CommitLogClient implements CommitLog {
   /** How often a caller that waits for another's read of the metadata checks its deadline. */
   private static final Duration METADATA_LOCK_TIMEOUT = Duration.ofMillis(50);
 
-  private static final Duration BINDING_POLL_INTERVAL = Duration.ofMillis(2);
-
   private record MetadataSnapshot(long version, Map<String, byte[]> entries) {}
 
   private final Lock metadataLock = new ReentrantLock();
   private final HeadTracker tracker;
   private final LogConnection connection;
   private final CommitDecoder decoder;
+  private final boolean tracksMetadata;
   private volatile MetadataSnapshot metadata = new MetadataSnapshot(0, Map.of());
-  private volatile @Nullable Consumer<Map<String, byte[]>> metadataCheck;
-  private volatile long checkedMetadataVersion;
 
-  CommitLogClient(HeadTracker tracker, LogConnection connection) {
+  /** If tracksMetadata, each read of the head also brings {@link #getKnownMetadata} up to date. */
+  CommitLogClient(HeadTracker tracker, LogConnection connection, boolean tracksMetadata) {
+    this.tracksMetadata = tracksMetadata;
     this.tracker = tracker;
     this.connection = connection;
     decoder = new CommitDecoder(connection, tracker.getSchema());
@@ -80,18 +78,10 @@ final class CommitLogClient implements CommitLog {
   public LogHead readHead(Deadline deadline) {
     LogHead head = connection.readHead(deadline);
     tracker.getBinding().checkCovers(head.definitionVersion());
-    Consumer<Map<String, byte[]>> check = metadataCheck;
-    if (check != null && head.metadataVersion() > checkedMetadataVersion) {
-      check.accept(readMetadata(head, deadline).entries());
-      checkedMetadataVersion = head.metadataVersion();
+    if (tracksMetadata) {
+      var _ = readMetadata(head, deadline);
     }
     return head;
-  }
-
-  @Override
-  public void setMetadataCheck(Consumer<Map<String, byte[]>> check) {
-    metadataCheck = check;
-    checkedMetadataVersion = 0;
   }
 
   @Override
@@ -103,11 +93,12 @@ final class CommitLogClient implements CommitLog {
     if (number < 0) {
       throw createUnknownSnapshotError(number, head);
     }
-    if (number < head.horizon()) {
+    long oldestSnapshot = Math.max(head.horizon(), tracker.getBinding().getOldestSnapshot());
+    if (number < oldestSnapshot) {
       throw new DocfedException(
           ErrorCode.SNAPSHOT_EXPIRED,
           "snapshot %d has expired: the oldest readable one is %d"
-              .formatted(number, head.horizon()));
+              .formatted(number, oldestSnapshot));
     }
     Query.ShardHeads.Answer heads =
         connection.query(
@@ -189,11 +180,9 @@ final class CommitLogClient implements CommitLog {
     if (binding.covers(activeVersion)) {
       return;
     }
-    binding.reportChange();
-    Deadline timeout = Deadline.afterMillis(Query.POLL_MILLIS);
-    while (!binding.covers(activeVersion) && !timeout.isExpired() && !deadline.isExpired()) {
-      LockSupport.parkNanos(BINDING_POLL_INTERVAL.toNanos());
-    }
+    binding.reportChange(activeVersion);
+    Deadline.afterMillis(Query.POLL_MILLIS)
+        .pollUntil(() -> binding.covers(activeVersion) || deadline.isExpired());
     binding.checkCovers(activeVersion);
   }
 

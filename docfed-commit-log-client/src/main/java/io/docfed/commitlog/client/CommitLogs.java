@@ -6,35 +6,39 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates {@link CommitLog} clients. */
 public final class CommitLogs {
   private CommitLogs() {}
 
   /**
-   * Returns a client of the cluster's log. It connects on first use, and never closes transport.
+   * Returns a client of the cluster's log, which has the transport's binding to a definition. It
+   * connects on first use, and never closes transport.
    */
   public static CommitLog connect(Federation federation, Topology topology, Transport transport) {
-    return connect(new HeadTracker(federation, true, transport.getBinding()), topology, transport);
+    return connect(federation, topology, transport, true);
   }
 
-  /**
-   * As {@link #connect}, for a process that does not answer for the whole federation. It keeps
-   * working when the log has commits for sources that were added after it started.
-   */
+  /** As {@link #connect}, for a process that does not need {@link CommitLog#getKnownMetadata}. */
   public static CommitLog connectAsFollower(
       Federation federation, Topology topology, Transport transport) {
-    return connect(new HeadTracker(federation, false, transport.getBinding()), topology, transport);
+    return connect(federation, topology, transport, false);
   }
 
   /** Returns a client for the metadata and the definitions. Its snapshots have no shard. */
   public static CommitLog connectWithoutFederation(Topology topology, Transport transport) {
-    return connect(new HeadTracker(null, false, transport.getBinding()), topology, transport);
+    return connect(null, topology, transport, false);
   }
 
-  private static CommitLog connect(HeadTracker tracker, Topology topology, Transport transport) {
+  private static CommitLog connect(
+      @Nullable Federation federation,
+      Topology topology,
+      Transport transport,
+      boolean tracksMetadata) {
+    HeadTracker tracker = new HeadTracker(federation, transport.getBinding());
     List<Peer> members =
         topology.getNodes(Topology.Role.COMMIT_LOG).stream().map(transport::connect).toList();
-    return new CommitLogClient(tracker, new RemoteConnection(members, tracker));
+    return new CommitLogClient(tracker, new RemoteConnection(members, tracker), tracksMetadata);
   }
 }

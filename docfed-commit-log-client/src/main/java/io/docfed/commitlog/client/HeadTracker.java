@@ -5,15 +5,12 @@ import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.commitlog.protocol.HeadUpdate;
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.RecentChanges;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.DefinitionBinding;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -21,21 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** The newest head that a client has read. Leaders send only the difference from it. */
 final class HeadTracker {
   private final Map<String, Integer> shardIndexes;
-  private final List<String> removedSourceNames;
-  private final boolean requiresAllShards;
+
   private final @Nullable Schema schema;
   private final DefinitionBinding binding;
   private volatile LogHead head;
   private volatile LogHead coveredHead;
 
-  /**
-   * If requiresAllShards, a snapshot with a commit at a shard outside the federation is an error.
-   */
-  HeadTracker(
-      @Nullable Federation federation, boolean requiresAllShards, DefinitionBinding binding) {
+  /** The snapshots have the shards of the federation, and omit all others. */
+  HeadTracker(@Nullable Federation federation, DefinitionBinding binding) {
     this.binding = binding;
-    this.requiresAllShards = requiresAllShards;
-    removedSourceNames = federation == null ? List.of() : federation.getRemovedSourceNames();
     schema = federation == null ? null : federation.getSchema();
     shardIndexes =
         federation == null
@@ -115,21 +106,8 @@ final class HeadTracker {
           Integer index = shardIndexes.get(shardName);
           if (index != null) {
             lastCommits[index] = lastCommit;
-          } else if (requiresAllShards && !isRemoved(shardName)) {
-            throw new DocfedException(
-                ErrorCode.SOURCE_UNREACHABLE,
-                "shard "
-                    + shardName
-                    + " holds data, but is not in this mediator's federation file: restart the mediator with the current one",
-                List.of(shardName),
-                null);
           }
         });
     return new Snapshot(number, lastCommits, recentChanges);
-  }
-
-  /** A read-only source that was added to a running cluster has the commit that attached it. */
-  private boolean isRemoved(String shardName) {
-    return removedSourceNames.contains(shardName.replaceFirst("\\.s\\d+$", ""));
   }
 }

@@ -18,7 +18,7 @@ public final class InMemoryCommitLogs {
   /** As {@link #create(Federation)}, with the monotonic clock that moves the horizon. */
   public static CommitLog create(Federation federation, LongSupplier monotonicMillis) {
     HeadTracker tracker =
-        new HeadTracker(federation, true, DefinitionBinding.of(DefinitionBinding.UNBOUND_VERSION));
-    return new CommitLogClient(tracker, new LocalConnection(tracker, monotonicMillis));
+        new HeadTracker(federation, DefinitionBinding.of(DefinitionBinding.UNBOUND_VERSION));
+    return new CommitLogClient(tracker, new LocalConnection(tracker, monotonicMillis), true);
   }
 }

@@ -32,6 +32,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Performs the effects of a {@link ChangeStateMachine} on a cluster. Used by one thread, once. */
 public final class ChangeCoordinator {
@@ -39,9 +40,6 @@ public final class ChangeCoordinator {
   private static final Duration PROPOSAL_LEASE = Duration.ofSeconds(30);
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
-
-  /** How long the change waits for a quorum of which no voter makes progress. */
-  private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(30);
 
   private final DefinitionLog definitions;
   private final ClusterDefinition proposed;
@@ -82,12 +80,18 @@ public final class ChangeCoordinator {
     definitions.announce(createProposal(), lifetime);
   }
 
-  /** Runs the announced change to its end. {@code progress} receives what it waits for. */
-  public ChangeStateMachine.Finish run(Deadline deadline, Consumer<String> progress)
+  /**
+   * Runs the announced change to its end.
+   *
+   * @param unreachableTimeout how long to wait for a quorum of which no voter makes progress
+   * @param progress receives what the change waits for, and may throw to abandon it
+   */
+  public ChangeStateMachine.Finish run(
+      Deadline deadline, Duration unreachableTimeout, Consumer<String> progress)
       throws InterruptedException {
     try {
       Deadline renewal = Deadline.after(RENEWAL_INTERVAL);
-      Deadline unreachableExpiry = Deadline.after(UNREACHABLE_TIMEOUT);
+      Deadline unreachableExpiry = Deadline.after(unreachableTimeout);
       for (List<ChangeStateMachine.Effect> effects = machine.start(); ; ) {
         for (ChangeStateMachine.Effect effect : effects) {
           switch (effect) {
@@ -100,12 +104,14 @@ public final class ChangeCoordinator {
         }
 
         Map<String, Vote> blocking = machine.listBlockingVotes();
-        progress.accept(describeVotes(blocking));
+        String failure = reportProgress(progress, describeVotes(blocking));
         if (blocking.isEmpty()
             || !blocking.values().stream().allMatch(Vote.Unreachable.class::isInstance)) {
-          unreachableExpiry = Deadline.after(UNREACHABLE_TIMEOUT);
+          unreachableExpiry = Deadline.after(unreachableTimeout);
         }
-        if (deadline.isExpired() || unreachableExpiry.isExpired()) {
+        if (failure != null) {
+          effects = machine.abandon(failure);
+        } else if (deadline.isExpired() || unreachableExpiry.isExpired()) {
           effects = machine.abandon("its timeout ended: " + describeVotes(blocking));
         } else if (renewal.isExpired()) {
           renewal = Deadline.after(RENEWAL_INTERVAL);
@@ -141,6 +147,15 @@ public final class ChangeCoordinator {
       return List.copyOf(
           Maps.filterValues(answers, answer -> answer.handle((_, error) -> error != null).join())
               .keySet());
+    }
+  }
+
+  private static @Nullable String reportProgress(Consumer<String> progress, String status) {
+    try {
+      progress.accept(status);
+      return null;
+    } catch (RuntimeException e) {
+      return String.valueOf(e.getMessage());
     }
   }
 

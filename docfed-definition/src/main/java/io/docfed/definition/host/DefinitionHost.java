@@ -12,6 +12,7 @@ import io.docfed.definition.NodeDefinition;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.config.ConfigException;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Routes;
@@ -75,6 +76,7 @@ public final class DefinitionHost implements AutoCloseable {
   private @Nullable RpcServer server;
   private @Nullable Thread thread;
   private @Nullable NodeDefinition active;
+  private volatile @Nullable DocfedException lastProblem;
 
   /** {@code isWriteMethod} tests the RPC methods that only the node's own version may call. */
   public DefinitionHost(Bootstrap bootstrap, int eventLoopCount, IntPredicate isWriteMethod) {
@@ -100,6 +102,11 @@ public final class DefinitionHost implements AutoCloseable {
     return definitions;
   }
 
+  /** Returns why the node's files cannot become the first definition, or null. */
+  public @Nullable String findRefusal() {
+    return lastProblem instanceof ConfigException refusal ? refusal.getMessage() : null;
+  }
+
   public CallGate getGate() {
     return gate;
   }
@@ -109,9 +116,11 @@ public final class DefinitionHost implements AutoCloseable {
     return failure;
   }
 
-  /** Returns the transport for the runtime of one version. */
-  public Transport bindTransport(long version) {
-    return transport.bindTo(new DefinitionBinding(version, this::wakeUp));
+  /**
+   * Returns the transport for one runtime. The parameters are those of {@link DefinitionBinding}.
+   */
+  public Transport bindTransport(long version, long oldestSnapshot) {
+    return transport.bindTo(new DefinitionBinding(version, oldestSnapshot, this::wakeUp));
   }
 
   public NodeDefinition resolve(ClusterDefinition definition) {
@@ -130,15 +139,17 @@ public final class DefinitionHost implements AutoCloseable {
   }
 
   private void followVersions(Role role) {
-    String lastProblem = "";
+
     while (!lifetime.isCancelled()) {
       boolean isCurrent = false;
       try {
         isCurrent = role.switchTo(readActive());
       } catch (DocfedException e) {
-        if (!e.getMessage().equals(lastProblem) && !lifetime.isCancelled()) {
-          lastProblem = e.getMessage();
-          LOG.info("Cannot follow the cluster definition yet: {}", lastProblem);
+        DocfedException previous = lastProblem;
+        lastProblem = e;
+        if ((previous == null || !e.getMessage().equals(previous.getMessage()))
+            && !lifetime.isCancelled()) {
+          LOG.info("Cannot follow the cluster definition yet: {}", e.getMessage());
         }
       } catch (IOException | RuntimeException | Error e) {
         LOG.error("Node {} cannot run the cluster definition", bootstrap.nodeName(), e);

@@ -13,7 +13,6 @@ import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.catalog.SourceMode;
 import io.docfed.model.config.ConfigException;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
@@ -99,7 +98,7 @@ public final class DefinitionPlanner {
     Federation after = files.federation();
     new SchemaComparison(before.getSchema(), after.getSchema(), steps).addSteps();
     compareSources(after, steps);
-    addRebaselines(after, rebaselinedNames, steps);
+    addRebaselines(rebaselinedNames, steps);
     ConfigNode activeFile = ConfigNode.parse(ClusterDefinition.FILE_NAME, active.federationText());
     compareViews(activeFile, file, after, steps);
     if (steps.getSteps().isEmpty() && !activeFile.toPlainMap().equals(file.toPlainMap())) {
@@ -124,6 +123,37 @@ public final class DefinitionPlanner {
             .flatMap(source -> before.getShards(source).stream())
             .map(Shard::getName)
             .toList());
+  }
+
+  /**
+   * Throws unless the later federation reads all that the earlier one has stored, under the same
+   * names. For files whose common history no commit log confirms.
+   */
+  public static void checkExtends(Federation earlier, Federation later, ConfigNode laterFile) {
+    StepList steps = new StepList(laterFile);
+    for (Fragment fragment : earlier.getSchema().fragments()) {
+      Fragment successor = later.getSchema().findFragment(fragment.index());
+      if (successor == null
+          || !fragment.equals(successor)
+          || !successor.fields().containsAll(fragment.fields())) {
+        throw steps.createError(
+            "does not fit the stored data: "
+                + fragment
+                + " or one of its fields was removed, renamed or reordered",
+            fragment.isHeader() ? "fields" : "collections",
+            fragment.name());
+      }
+    }
+    new SchemaComparison(earlier.getSchema(), later.getSchema(), steps).addSteps();
+    for (Source source : earlier.getSources()) {
+      Source successor = later.findSource(source.name());
+      if (successor != null) {
+        new SourceComparison(source, successor, later.getSchema(), steps).addSteps();
+      } else if (!later.getRemovedSourceNames().contains(source.name())) {
+        throw steps.createError(
+            "does not fit the stored data: source " + source + " was removed", "sources");
+      }
+    }
   }
 
   private List<Source> listRemovedSources(Federation after) {
@@ -172,20 +202,9 @@ public final class DefinitionPlanner {
     }
   }
 
-  private void addRebaselines(Federation after, Set<String> names, StepList steps) {
+  private static void addRebaselines(Set<String> names, StepList steps) {
     for (String name : new TreeSet<>(names)) {
-      Source old = before.findSource(name);
-      if (old == null
-          || after.findSource(name) == null
-          || old.mode() != SourceMode.MANAGED
-          || !old.store().getProperties().hasExternalDatabase()) {
-        throw new ConfigException(
-            "--rebaseline names " + name + ", which is not a managed source with a database");
-      }
-      steps.add(
-          DISCARDS_DATA,
-          "replace the values of source %s by those of its new mapping. It answers nothing until `docfed source rebaseline %s` has run"
-              .formatted(name, name));
+      steps.add(DISCARDS_DATA, "replace the values of source " + name + " by a new baseline");
     }
   }
 

@@ -28,6 +28,7 @@ record PlacementComparison(
       }
       String address = node.host() + ":" + node.port();
       if (old == null) {
+        checkAddition(node, steps);
         steps.add(COMPATIBLE, "add node " + node.name() + " at " + address);
       } else if (old.withAddressOf(node).equals(node)) {
         steps.add(COMPATIBLE, "move node " + node.name() + " to " + address);
@@ -47,6 +48,21 @@ record PlacementComparison(
   }
 
   /**
+   * The replica would copy its shard without the discarded values, and keep that after an abort.
+   */
+  private void checkAddition(Topology.Node node, StepList steps) {
+    String source = node.source();
+    if (source != null
+        && !oldTopology.getReplicas(source, node.shardIndex()).isEmpty()
+        && steps.getSteps().stream().anyMatch(step -> step.effect() == Step.Effect.DISCARDS_DATA)) {
+      throw new ConfigException(
+          "the replica "
+              + node.name()
+              + " cannot be added by a change that discards data; apply the two separately");
+    }
+  }
+
+  /**
    * Every added source node must be ready, and so must one replica of a shard that loses another.
    * One replica must have tried a changed source on its database. An embedded source may be down.
    */
@@ -63,8 +79,9 @@ record PlacementComparison(
 
       Source old = before.findSource(source.name());
       boolean losesReplica = !names.containsAll(oldNames);
-      if (losesReplica || (old != null && !oldNames.isEmpty() && !old.hasSameDefinition(source))) {
-        quorums.add(new Quorum(names, losesReplica || source.hasOwnerRows() ? 1 : 0));
+      if (losesReplica
+          || (old != null && source.hasOwnerRows() && !old.hasSameDefinition(source))) {
+        quorums.add(new Quorum(names, 1));
       }
     }
     return quorums;

@@ -13,6 +13,10 @@ import java.util.List;
 
 /** Compares two schemas by position, and refuses a change that would misread stored rows. */
 record SchemaComparison(Schema before, Schema after, StepList steps) {
+  /** A policy or a prepared statement that has the name would silently mean the other part. */
+  private static final String REUSED_NAME =
+      "this name has another meaning now; apply its rename or drop first";
+
   void addSteps() {
     if (!before.name().equals(after.name())) {
       throw steps.createError(
@@ -28,6 +32,13 @@ record SchemaComparison(Schema before, Schema after, StepList steps) {
           "rename the identity " + before.identityName() + " to " + after.identityName());
     }
 
+    for (Fragment next : after.getCollections()) {
+      Fragment namesake = before.findCollection(next.name());
+      if ((namesake != null && namesake.index() != next.index())
+          || before.getHeader().findField(next.name()) != null) {
+        throw steps.createError(REUSED_NAME, "collections", next.name());
+      }
+    }
     for (Fragment old : before.fragments()) {
       Fragment next = after.findFragment(old.index());
       if (next == null) {
@@ -71,6 +82,13 @@ record SchemaComparison(Schema before, Schema after, StepList steps) {
   private void compareFields(Fragment old, Fragment next) {
     List<Field> added =
         next.fields().stream().filter(field -> old.findField(field.index()) == null).toList();
+    for (Field field : next.fields()) {
+      Field namesake = old.findField(field.name());
+      if ((namesake != null && namesake.index() != field.index())
+          || (next.isHeader() && before.findCollection(field.name()) != null)) {
+        throw createError(next, field, REUSED_NAME);
+      }
+    }
     for (Field field : old.getDeclaredFields()) {
       Field successor = next.findField(field.index());
       if (successor != null) {

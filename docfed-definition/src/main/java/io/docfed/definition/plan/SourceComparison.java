@@ -97,7 +97,9 @@ record SourceComparison(Source before, Source after, Schema schema, StepList ste
     for (int i = 0; i < Math.max(before.ranges().size(), after.ranges().size()); i++) {
       ShardRange old = Iterables.get(before.ranges(), i, null);
       ShardRange next = Iterables.get(after.ranges(), i, null);
-      if (old == null) {
+      if (old == null && after.isLive()) {
+        throw createError("a live source cannot get another range", "shards");
+      } else if (old == null) {
         steps.add(COMPATIBLE, "add the range " + next + " to source " + after);
       } else if (next == null || !old.hasSameShards(next)) {
         throw createError(

@@ -17,11 +17,9 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Schema;
-import io.docfed.source.client.RangeRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,7 +46,7 @@ final class BatchWriter {
 
   private final Federation federation;
   private final AmendmentWriter writer;
-  private final CommitLog log;
+  
   private final LargeWritePermits uploadPermits;
   private final DocumentId id;
   private final Snapshot snapshot;
@@ -67,7 +65,7 @@ final class BatchWriter {
     this.uploadListener = uploadListener;
     federation = context.federation();
     writer = context.writer();
-    log = context.log();
+    
     uploadPermits = context.uploadPermits();
     this.id = id;
     this.snapshot = snapshot;
@@ -147,7 +145,7 @@ final class BatchWriter {
 
   private ShardChange createChange(Source source, List<RowChange> rows) {
     Shard shard = federation.getShard(source, id);
-    RangeRegistry.checkWritable(shard, IdRange.closed(id, id), log.getKnownMetadata());
+
     return new ShardChange(shard.getName(), new DocumentChange(id, rows));
   }
 

@@ -10,7 +10,6 @@ import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.SourceClient.Response;
 import java.util.List;
@@ -42,14 +41,9 @@ public final class VersionOverlay implements SourceClient {
     boolean hasLiveSource = !federation.listLiveSources().isEmpty();
     return hasLiveSource
             || (!writableShards.isEmpty()
-                && federation.getRootGroup().sources().stream()
-                    .anyMatch(VersionOverlay::mayBeReadOnly))
+                && federation.getRootGroup().sources().stream().anyMatch(Source::readOnly))
         ? new VersionOverlay(sources, log, writableShards, hasLiveSource)
         : sources;
-  }
-
-  private static boolean mayBeReadOnly(Source source) {
-    return source.readOnly() || source.store().getProperties().hasExternalDatabase();
   }
 
   @Override
@@ -66,9 +60,9 @@ public final class VersionOverlay implements SourceClient {
   public <R> CompletableFuture<Response<R>> send(
       Shard shard, Subquery<R> subquery, CallOptions options) {
     CompletableFuture<Response<R>> call = sources.send(shard, subquery, options);
-    // This mediator may have restarted before the nodes of a source that becomes managed.
+
     if (!Subquery.readsVersion(subquery)
-        || !(hasLiveSource || DefinitionRegistry.isReadOnly(shard.source(), log.getKnownMetadata()))
+        || !(hasLiveSource || shard.source().readOnly())
         || writableShards.stream()
             .allMatch(other -> options.snapshot().getLastCommit(other) == 0)) {
       return call;

@@ -2,6 +2,7 @@ package io.docfed.mediator.load;
 
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
+import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
@@ -12,13 +13,10 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
-import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.client.LoggedLoad;
-import io.docfed.source.client.RangeRegistry;
 import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
-import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.store.BulkLoad;
 import java.time.Duration;
 import java.util.List;
@@ -169,7 +167,7 @@ final class StagedImport implements AutoCloseable {
    */
   long commit(long checkedSnapshot, IdRange idBounds, Predicate<DocumentId> isImported) {
     Deadline commitDeadline = Deadline.after(COMMIT_TIMEOUT);
-    checkMetadata(idBounds, log.readMetadata(commitDeadline));
+
     while (true) {
       boolean isRetry = mayHaveCommitted;
       mayHaveCommitted = true;
@@ -183,11 +181,15 @@ final class StagedImport implements AutoCloseable {
             metadata -> {
               // The fence has rejected this attempt, but an earlier one may have passed it.
               mayHaveCommitted = isRetry;
-              checkMetadata(idBounds, metadata);
+
               repeatInvalidatedDryRuns(metadata);
               mayHaveCommitted = true;
             },
             commitDeadline);
+      } catch (DefinitionChangedException e) {
+        // Only a rejection makes the log's client read on, and every copy is rejected alike.
+        mayHaveCommitted = false;
+        throw e;
       } catch (DocfedException e) {
         if (!mayHaveCommitted
             || e.getCode() == ErrorCode.ALREADY_EXISTS
@@ -205,15 +207,6 @@ final class StagedImport implements AutoCloseable {
               e);
         }
       }
-    }
-  }
-
-  /** Throws if the metadata, read after checkedSnapshot or a later fence, forbids this import. */
-  private void checkMetadata(IdRange idBounds, Map<String, byte[]> metadata) {
-    ViewRegistry.checkAllAreKnown(federation, metadata);
-    for (Shard shard : parts.keySet()) {
-      RangeRegistry.checkWritable(shard, idBounds, metadata);
-      DefinitionRegistry.checkInEffect(federation.getSchema(), shard.source(), metadata);
     }
   }
 

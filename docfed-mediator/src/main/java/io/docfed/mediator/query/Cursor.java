@@ -1,10 +1,13 @@
 package io.docfed.mediator.query;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.expression.SqlValueCodec;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param request with the first page's snapshot and current time
  * @param unreachableSources what the earlier pages lack, since later pages are then partial too
  * @param excludedShards those that later pages must not read, because earlier rows would change
- * @param fieldCount identifies the schema, which only grows. A further field can rebind a name
+ * @param schemaHash identifies the schema, because an added or renamed field can rebind a name
  * @param logPosition identifies the snapshot's history, because a restored log reuses its number
  */
 record Cursor(
@@ -27,11 +30,22 @@ record Cursor(
     Position position,
     List<String> unreachableSources,
     List<String> excludedShards,
-    int fieldCount,
+    int schemaHash,
     LogPosition logPosition) {
 
-  static int countFields(Schema schema) {
-    return schema.fragments().stream().mapToInt(fragment -> fragment.fields().size()).sum();
+  static int hashSchema(Schema schema) {
+    Hasher hasher =
+        Hashing.farmHashFingerprint64().newHasher().putUnencodedChars(schema.identityName());
+    for (Fragment fragment : schema.fragments()) {
+      fragment
+          .fields()
+          .forEach(
+              field ->
+                  hasher
+                      .putUnencodedChars("," + fragment + "." + field + " " + field.type())
+                      .putInt(field.index()));
+    }
+    return hasher.hash().asInt() & Integer.MAX_VALUE;
   }
 
   /**
@@ -72,7 +86,7 @@ record Cursor(
     }
     SqlValueCodec.writeAll(output, unreachableSources.toArray());
     SqlValueCodec.writeAll(output, excludedShards.toArray());
-    output.writeVarLong(fieldCount);
+    output.writeVarLong(schemaHash);
     logPosition.write(output);
   }
 

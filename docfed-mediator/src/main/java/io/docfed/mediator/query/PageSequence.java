@@ -241,7 +241,7 @@ final class PageSequence implements PageSource {
             planned),
         context.getUnreachableSources(),
         keepsKey ? List.of() : context.listMissingShards().stream().map(Shard::getName).toList(),
-        Cursor.countFields(query.getAccess().getSchema()),
+        Cursor.hashSchema(query.getAccess().getSchema()),
         logPosition.get());
   }
 

@@ -96,7 +96,7 @@ public final class QueryEngine implements QueryService {
   @Override
   public QueryResult resume(String cursorText, Principal user, QueryContext context) {
     Cursor cursor = cursors.decode(cursorText, user);
-    if (cursor.fieldCount() != Cursor.countFields(plans.getAccess(user.policy()).getSchema())) {
+    if (cursor.schemaHash() != Cursor.hashSchema(plans.getAccess(user.policy()).getSchema())) {
       throw new DocfedException(
           ErrorCode.SNAPSHOT_EXPIRED,
           "the cursor was issued with another version of the schema; run the query again");

@@ -117,7 +117,7 @@ final class SpooledPages implements PageSource {
             new Cursor.Position(rowCount, null, rowsHash, null),
             List.of(),
             List.of(),
-            Cursor.countFields(query.getAccess().getSchema()),
+            Cursor.hashSchema(query.getAccess().getSchema()),
             logPosition.get());
   }
 

@@ -133,7 +133,7 @@ public record MaterializedView(
   }
 
   /** {@link FieldFilter#toString} abbreviates long lists. */
-  private static String describe(Atom atom) {
+  public static String describe(Atom atom) {
     return atom.fragment()
         + atom.filters().stream()
             .map(

@@ -38,6 +38,6 @@ public record WriteRule(String name, List<Field> triggeringFields, List<Field> i
 
   private static List<Field> readFields(Schema schema, ByteReader input) {
     return Codecs.readList(
-        input, _ -> schema.getFragment(input.readVarInt()).fields().get(input.readVarInt()));
+        input, _ -> schema.getFragment(input.readVarInt()).getField(input.readVarInt()));
   }
 }

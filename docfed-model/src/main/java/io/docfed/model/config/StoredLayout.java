@@ -53,7 +53,7 @@ public record StoredLayout(List<List<String>> fragments, List<String> removedSou
       return line.find() ? MAPPER.readValue(line.group(1), StoredLayout.class) : EMPTY;
     } catch (JsonProcessingException e) {
       throw new ConfigException(
-          "%s:%d: the generated layout is damaged; `docfed cluster show` prints the cluster's file"
+          "%s:%d: the generated layout is damaged; `docfed cluster versions --show N` prints the cluster's file"
               .formatted(fileName, text.substring(0, line.start()).lines().count() + 1));
     }
   }

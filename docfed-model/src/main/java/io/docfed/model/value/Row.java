@@ -79,7 +79,14 @@ public final class Row {
 
   /** Returns this row, which an earlier version may have written, without its dropped fields. */
   public Row removeDroppedValues(Fragment fragment) {
-    return fragment.hasDroppedFields() ? project(fragment.fields()) : this;
+    if (!fragment.hasDroppedFields()) {
+      return this;
+    }
+    @Nullable Object[] copy = values.clone();
+    for (int i = 0; i < Math.min(copy.length, fragment.rowWidth()); i++) {
+      copy[i] = fragment.findField(i) == null ? null : copy[i];
+    }
+    return new Row(copy);
   }
 
   /** Returns an upper estimate of the heap size. */

@@ -15,6 +15,7 @@ import io.docfed.server.http.Route;
 import io.docfed.server.json.Json;
 import io.docfed.server.request.Operation;
 import io.docfed.server.runtime.ClusterMonitor;
+import io.docfed.server.runtime.DefinitionStatus;
 import io.docfed.server.runtime.MediatorRuntime;
 import java.util.List;
 import java.util.function.Supplier;
@@ -40,10 +41,11 @@ public final class CatalogEndpoints {
     if (exchange.getPrincipal().hidesCounters(federation)) {
       state = state.withoutCounters();
     }
-    exchange.writeJson(
-        exchange.getPrincipal().role().includes(Role.ADMINISTRATOR)
-            ? state
-            : state.withoutReasons());
+    boolean isAdministrator = exchange.getPrincipal().role().includes(Role.ADMINISTRATOR);
+    ObjectNode body = Json.MAPPER.valueToTree(isAdministrator ? state : state.withoutReasons());
+    DefinitionStatus definition = runtime.definition().get();
+    body.putPOJO("definition", isAdministrator ? definition : definition.withoutSteps());
+    exchange.writeJson(body);
   }
 
   private void describeSchema(Exchange exchange) {

@@ -72,11 +72,8 @@ public final class MonitoringEndpoints {
     try {
       commitLog.readHead(Deadline.after(HEALTH_TIMEOUT));
       return READY;
-    } catch (DocfedException e) {
-      // See ViewRegistry.checkAllAreKnown.
-      return e.getCode() == ErrorCode.SOURCE_UNREACHABLE
-          ? "federation file outdated"
-          : "commit log unavailable";
+    } catch (DocfedException _) {
+      return "commit log unavailable";
     }
   }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The stored policy of a role that JWTs claim. */
 public record RolePolicy(
     @Nullable String rowFilter, Set<String> hiddenFields, Set<String> trustedRules) {
-  AccessPolicy toPolicy() {
+  public AccessPolicy toPolicy() {
     return new AccessPolicy(rowFilter, hiddenFields, trustedRules);
   }
 }

@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.MemoryReservation;
-import io.docfed.model.OutdatedMediatorException;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.planner.sql.SqlException;
 import io.docfed.server.net.BufferPool;
@@ -136,11 +135,7 @@ final class BackendWriter {
     if (failure instanceof SqlException positioned) {
       addByte('P').addString(Integer.toString(positioned.getPosition()));
     }
-    if (failure instanceof OutdatedMediatorException) {
-      addByte('H')
-          .addString(
-              "Connect to another mediator, or restart this one with the current federation file.");
-    } else if (failure.getCode() == ErrorCode.SOURCE_UNREACHABLE
+    if (failure.getCode() == ErrorCode.SOURCE_UNREACHABLE
         || failure.getCode() == ErrorCode.SOURCE_STALE) {
       addByte('H').addString("SET allow_partial = on accepts an answer without these sources.");
     }

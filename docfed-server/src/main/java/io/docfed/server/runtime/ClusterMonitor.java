@@ -174,7 +174,9 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
           status.reason(),
           snapshot == null
               ? null
-              : Math.max(0, snapshot.getLastCommit(shard) - status.appliedCommit()),
+              : source.readOnly()
+                  ? 0
+                  : Math.max(0, snapshot.getLastCommit(shard) - status.appliedCommit()),
           status.activeRequestCount(),
           status.servedRequestCount());
     } catch (DocfedException e) {

@@ -129,7 +129,8 @@ type SourceNode = {
   lag: number | null;
   served_request_count: number | null;
 };
-type Cluster = { snapshot: number | null; source_nodes: SourceNode[] };
+type Definition = { version: number; pending: { version: number; steps: string[] } | null };
+type Cluster = { snapshot: number | null; definition: Definition; source_nodes: SourceNode[] };
 type ViewReplica = {
   name: string;
   node: string;

@@ -40,6 +40,12 @@ public record SourceNodeStatus(
     FAILED
   }
 
+  /** Returns the status of a node whose store is not open. */
+  public static SourceNodeStatus createRecovering(StatusReason reason) {
+    return new SourceNodeStatus(
+        State.RECOVERING, reason.message(), reason.code(), 0, 0, 0, 0, 0, 0, 0);
+  }
+
   /** Asks a source node for its status. */
   public static SourceNodeStatus fetch(Peer peer, Deadline deadline) {
     ByteReader input =

@@ -39,9 +39,9 @@ public record StatusReason(Code code, String message) {
     ID_CHECK_PENDING,
     /** Another shard has one of the node's ids. Only an operator can resolve that. */
     ID_CONFLICT,
-    /** The commit log contradicts the node's definition. */
+    /** The store does not open under the active definition. */
     DEFINITION_REFUSED,
-    /** The node's definition is not in effect yet. */
+    /** The active definition has no such node. */
     DEFINITION_PENDING,
     LAGGING,
     /** The disk or the database completes no write. */

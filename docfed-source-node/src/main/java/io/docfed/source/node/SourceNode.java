@@ -1,30 +1,25 @@
 package io.docfed.source.node;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
-import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
-import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
-import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.StatusReason;
-import io.docfed.source.client.ViewPoll;
 import io.docfed.source.node.baseline.AdoptionPoll;
 import io.docfed.source.node.baseline.ExternalRows;
 import io.docfed.source.node.baseline.PartitionCheck;
 import io.docfed.source.node.baseline.PartitionValidator;
-import io.docfed.source.node.baseline.RowAttachment;
-import io.docfed.source.node.definition.DefinitionActivation;
-import io.docfed.source.node.definition.DefinitionCheck;
-import io.docfed.source.node.definition.DefinitionFile;
-import io.docfed.source.node.definition.RangeActivation;
+import io.docfed.source.node.definition.DatabaseTransition;
+import io.docfed.source.node.definition.MappingCheck;
+import io.docfed.source.node.definition.SourceHistory;
+import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.lifecycle.ProgressMonitor;
 import io.docfed.source.node.lifecycle.ReplicaContext;
@@ -43,11 +38,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
+import java.util.concurrent.locks.LockSupport;
 
-/** One running replica of one shard: its store, its server and its follower of the commit log. */
+/** One replica of one shard under one definition: its store, its services and its follower. */
 public final class SourceNode implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The node with that name in a cluster. */
+  public record Placement(Federation federation, Topology topology, String nodeName) {}
 
   private final NodeState state;
   private final ShardStorage storage;
@@ -55,7 +53,8 @@ public final class SourceNode implements AutoCloseable {
   private final CommitLog log;
   private final ExternalRows externalRows;
   private final ReplicaLifecycle follower;
-  private final DefinitionActivation activation;
+  private final DatabaseTransition transition;
+  private final Routes routes = new Routes();
   private final SubqueryService subqueries;
   private final TransferService transfers;
   private final PrepareService prepares;
@@ -63,23 +62,21 @@ public final class SourceNode implements AutoCloseable {
   private final ProgressMonitor monitor;
   private final boolean isReadOnly;
   private final Thread followerThread;
-  private final Thread activationThread;
+  private final Thread transitionThread;
   private final Thread prepareThread;
   private final AtomicBoolean closed = new AtomicBoolean();
-  private boolean isOpenDeferred;
 
   private SourceNode(
-      Federation federation,
-      Shard shard,
-      Topology topology,
-      Topology.Node node,
-      ShardStorage storage,
-      Transport transport,
-      CommitLog log) {
-    this.storage = storage;
+      Placement placement, NodeState state, Path directory, Transport transport, CommitLog log) {
+    this.state = state;
     this.transport = transport;
     this.log = log;
-    state = new NodeState(node.name());
+    Federation federation = placement.federation();
+    Topology topology = placement.topology();
+    Topology.Node node = topology.getNode(placement.nodeName());
+    Shard shard = getShard(federation, node);
+    storage = new ShardStorage(federation.getSchema(), shard, directory);
+
     List<Topology.Node> replicaNodes =
         topology.getReplicas(shard.source().name(), shard.number()).stream()
             .filter(replica -> !replica.equals(node))
@@ -94,39 +91,21 @@ public final class SourceNode implements AutoCloseable {
         ExternalRows.create(federation, context, new AdoptionPoll(transport, replicaNodes));
     follower = new ReplicaLifecycle(context, externalRows, partitionGate, replicas);
     followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
-    ViewPoll.Client polls =
-        new ViewPoll.Client(
-            topology, transport, SourceDefinition.of(federation.getSchema(), shard.source()));
-    DefinitionCheck definitionCheck =
-        new DefinitionCheck(
-            federation, shard, log, new DefinitionFile(storage.getDirectory()), polls);
-    storage.setOpenCheck(definitionCheck::checkStoredMapping);
-    activation =
-        new DefinitionActivation(
-            federation,
+    MappingCheck mappingCheck =
+        new MappingCheck(
+            federation.getSchema(),
             shard,
+            directory,
             log,
-            state,
-            new DefinitionActivation.Steps(
-                definitionCheck,
-                new RangeActivation(
-                    federation,
-                    shard,
-                    log,
-                    () -> new RemoteSources(federation, topology, transport)),
-                new RowAttachment(
-                    federation,
-                    shard,
-                    log,
-                    new PartitionCheck(federation, shard, topology, transport, storage)),
-                externalRows.versions(),
-                externalRows.commits(),
-                () -> startFollower(definitionCheck),
-                () -> {
-                  storage.recordMapping(definitionCheck.getVerifiedMetadata());
-                  storage.run(data -> data.store.releaseUnmappedTables());
-                }),
-            polls);
+            () ->
+                Iterables.getFirst(
+                    state.getHistory().earlierDefinitions().values(),
+                    SourceDefinition.of(federation.getSchema(), shard.source())));
+    if (!state.isProposed()) {
+      storage.setOpenCheck(() -> mappingCheck.checkMapping(context.lifetime()));
+    }
+    transition = new DatabaseTransition(context, externalRows.commits());
+
     subqueries = new SubqueryService(federation.getSchema(), shard.source(), state, storage);
     transfers = new TransferService(shard, log, state, storage);
     ruleMonitor = new RuleMonitor(shard.getName(), log, state, storage);
@@ -141,53 +120,39 @@ public final class SourceNode implements AutoCloseable {
               prepares.failRunningCalls();
             });
     isReadOnly = shard.source().readOnly();
-    activationThread = Thread.ofPlatform().daemon().name("view-activation").unstarted(activation);
+    transitionThread =
+        Thread.ofPlatform().daemon().name("database-transition").unstarted(transition);
     prepareThread = Thread.ofPlatform().daemon().name("intent-writer").unstarted(prepares);
   }
 
-  /** Opens the node's store and listens. The node becomes ready later, once it has caught up. */
-  public static SourceNode start(
-      Federation federation,
-      Topology topology,
-      String nodeName,
-      Credentials credentials,
-      Path directory)
-      throws IOException {
-    return start(
-        federation,
-        topology,
-        nodeName,
-        credentials,
-        directory,
-        transport -> CommitLogs.connectAsFollower(federation, topology, transport));
-  }
-
-  /** Starts a node that follows, and finally closes, the log that {@code logFactory} returns. */
-  public static SourceNode start(
-      Federation federation,
-      Topology topology,
-      String nodeName,
-      Credentials credentials,
+  /**
+   * Opens the node's store. The node becomes ready later, once it has caught up. It owns the
+   * transport and the log, also if this fails.
+   *
+   * @param firstSnapshot see {@link NodeState#setFirstSnapshot}
+   */
+  public static SourceNode open(
+      Placement placement,
+      SourceHistory history,
+      long firstSnapshot,
       Path directory,
-      Function<Transport, CommitLog> logFactory)
+      Transport transport,
+      CommitLog log)
       throws IOException {
-    Topology.Node node = topology.getNode(nodeName);
-    Shard shard = getShard(federation, node);
-    new DefinitionFile(directory).checkFits(federation);
-    ShardStorage storage = new ShardStorage(federation.getSchema(), shard, directory);
-    Transport transport =
-        new Transport(
-            credentials, Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
-    SourceNode sourceNode =
+    SourceNode node =
         new SourceNode(
-            federation, shard, topology, node, storage, transport, logFactory.apply(transport));
+            placement,
+            new NodeState(placement.nodeName(), history, firstSnapshot),
+            directory,
+            transport,
+            log);
     try {
-      sourceNode.open(shard, node);
+      node.start();
     } catch (IOException | RuntimeException e) {
-      sourceNode.close();
+      node.close();
       throw e;
     }
-    return sourceNode;
+    return node;
   }
 
   /** Returns the shard that a source node holds. */
@@ -203,50 +168,59 @@ public final class SourceNode implements AutoCloseable {
                     "node " + node.name() + " holds no shard of the federation"));
   }
 
-  private void open(Shard shard, Topology.Node node) throws IOException {
+  private void start() throws IOException {
     storage.deleteTransfers();
-    // A store that is created under a refused definition would not open under the corrected one.
-    isOpenDeferred =
-        !shard.source().store().getProperties().hasExternalDatabase()
-            && !new DefinitionFile(storage.getDirectory()).isDirectoryUsed();
-    if (!isOpenDeferred) {
-      follower.openStore();
-    }
-    Routes routes =
-        new Routes()
-            .addInline(SourceMethods.STATUS, call -> call.respond(getStatus().encode()))
-            .addInline(SourceMethods.SUBQUERY, subqueries::submit)
-            .addInline(SourceMethods.STORED_ROWS_SUBQUERY, subqueries::submitWithHiddenRows)
-            .addInline(
-                SourceMethods.CONFLICT_REPORTING_SUBQUERY, subqueries::submitReportingConflicts)
-            .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
-            .addInline(SourceMethods.PREPARE, prepares::submit)
-            .addInline(SourceMethods.CHECK_CHANGES, prepares::submitCheck)
-            .addInline(SourceMethods.LIST_AFFECTED_DATA, prepares::submitAffectedDataQuery)
-            .addInline(SourceMethods.LIST_WRITE_RULES, prepares::submitWriteRuleQuery)
-            .addInline(SourceMethods.LEASE_UPLOADED, prepares::recordLease)
-            .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
+    follower.openStore();
+
+    routes
+        .addInline(SourceMethods.STATUS, call -> call.respond(getStatus().encode()))
+        .addInline(SourceMethods.SUBQUERY, subqueries::submit)
+        .addInline(SourceMethods.STORED_ROWS_SUBQUERY, subqueries::submitWithHiddenRows)
+        .addInline(SourceMethods.CONFLICT_REPORTING_SUBQUERY, subqueries::submitReportingConflicts)
+        .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
+        .addInline(SourceMethods.PREPARE, prepares::submit)
+        .addInline(SourceMethods.CHECK_CHANGES, prepares::submitCheck)
+        .addInline(SourceMethods.LIST_AFFECTED_DATA, prepares::submitAffectedDataQuery)
+        .addInline(SourceMethods.LIST_WRITE_RULES, prepares::submitWriteRuleQuery)
+        .addInline(SourceMethods.LEASE_UPLOADED, prepares::recordLease)
+        .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
     transfers.addRoutes(routes);
-    ViewPoll.addRoutes(routes, activation::hasAccepted);
+
     externalRows.addRoutes(routes);
-    transport.listen(node, routes);
+
     prepareThread.start();
     if (!isReadOnly) {
       Thread.ofPlatform().daemon().name("progress-monitor").start(monitor);
       Thread.ofPlatform().daemon().name("rule-monitor").start(ruleMonitor);
     }
-    // It starts the follower, which must not apply a commit under a wrong definition.
-    activationThread.start();
+    followerThread.start();
+    if (StoredMapping.hasManagedDatabase(storage.getShard())) {
+      transitionThread.start();
+    }
   }
 
-  private void startFollower(DefinitionCheck definitionCheck) {
-    try {
-      if (isOpenDeferred || definitionCheck.isOpenPending()) {
-        follower.openStore();
-      }
-      followerThread.start();
-    } catch (DocfedException e) {
-      state.fail(e);
+  public Routes getRoutes() {
+    return routes;
+  }
+
+  public ShardStorage getStorage() {
+    return storage;
+  }
+
+  /** See {@link DatabaseTransition#acceptsWrites}. */
+  public boolean acceptsWrites() {
+    return transition.acceptsWrites();
+  }
+
+  /** See {@link NodeState#setFirstSnapshot}. */
+  public void setFirstSnapshot(long snapshot) {
+    state.setFirstSnapshot(snapshot);
+  }
+
+  /** Waits until the node has applied the commit. A read-only node applies none. */
+  public void awaitCommit(long number, Deadline deadline) {
+    if (!isReadOnly) {
+      state.awaitCommit(number, deadline);
     }
   }
 
@@ -286,19 +260,19 @@ public final class SourceNode implements AutoCloseable {
     }
     state.enter(SourceNodeStatus.State.DRAINING, StatusReason.NONE);
     Deadline drainDeadline = Deadline.after(DRAIN_TIMEOUT);
-    while (subqueries.getActiveCount() > 0 && !drainDeadline.isExpired()) {
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
-    }
+    drainDeadline.pollUntil(() -> subqueries.getActiveCount() == 0);
     monitor.close();
     ruleMonitor.close();
     follower.close();
-    activation.close();
+
     prepares.close();
     log.close();
     transport.close();
     subqueries.close();
     transfers.close();
-    Uninterruptibles.joinUninterruptibly(activationThread);
+    LockSupport.unpark(transitionThread);
+    LockSupport.unpark(followerThread);
+    Uninterruptibles.joinUninterruptibly(transitionThread);
     Uninterruptibles.joinUninterruptibly(followerThread);
     storage.close();
   }

@@ -58,9 +58,13 @@ public final class DocumentDecoder {
         Row row = readRow(schema, source, input, tag - 1);
         // Backups of earlier releases give an adopted MongoDB document version 0.
         if (isCopy
+            && row != null
             && tag - 1 == Schema.HEADER_INDEX
             && Long.valueOf(0).equals(row.get(Schema.VERSION_FIELD))) {
           row = row.with(Schema.VERSION_FIELD, FragmentMapping.ADOPTED_VERSION);
+        }
+        if (row == null) {
+          continue;
         }
         if (rowsByFragment.get(tag - 1).isEmpty()) {
           rowsByFragment.set(tag - 1, new CompactRows());
@@ -95,15 +99,23 @@ public final class DocumentDecoder {
     return ids;
   }
 
-  /** A sender with a newer federation file may have values that the store would drop. */
-  private static Row readRow(Schema schema, Source source, ByteReader input, int fragmentIndex) {
+  /**
+   * Returns null for a row of a dropped collection. A backup of a later version may have values
+   * that the store would lose.
+   */
+  private static @Nullable Row readRow(
+      Schema schema, Source source, ByteReader input, int fragmentIndex) {
     Row row = Row.read(input);
+    if (schema.isDropped(fragmentIndex)) {
+      return null;
+    }
     Fragment fragment = schema.findFragment(fragmentIndex);
+    row = fragment == null ? row : row.removeDroppedValues(fragment);
     FragmentView view = fragment == null ? null : source.findView(fragment);
     if (view == null || !view.coversRow(row)) {
       throw new DocfedException(
           ErrorCode.SOURCE_ERROR,
-          "a row of %s is outside the view that this process's federation file has of source %s"
+          "a row of %s is outside the view that this process's definition has of source %s"
               .formatted(fragment == null ? "an unknown collection" : fragment, source));
     }
     return row;

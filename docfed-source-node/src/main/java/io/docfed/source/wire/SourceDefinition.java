@@ -2,14 +2,11 @@ package io.docfed.source.wire;
 
 import com.google.common.collect.Maps;
 import io.docfed.model.catalog.Capabilities;
-import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.SourceMode;
 import io.docfed.model.catalog.StoreConfig;
-import io.docfed.model.config.ConfigException;
-import io.docfed.model.config.FederationChange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
@@ -26,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * All that gives a source's stored bytes their meaning, and the capabilities with which mediators
@@ -53,60 +51,45 @@ public record SourceDefinition(Schema schema, Source source) {
     return source.store().options();
   }
 
-  /** Throws a ConfigException unless a process with that federation can use the source. */
-  public void checkFits(Federation federation) {
-    FederationChange.checkSource(schema, source, federation, FederationChange.Nullability.EQUAL);
-  }
-
-  /** See {@link FederationChange#checkSharedFields}. */
-  public void checkSharedFields(Schema other) {
-    FederationChange.checkSharedFields(schema, source, other);
-  }
-
-  /** Returns whether a process with this definition reads all that {@code other} can store. */
-  public boolean covers(SourceDefinition other) {
-    try {
-      FederationChange.checkSource(
-          other.schema, other.source, schema, source, FederationChange.Nullability.EQUAL);
-      return true;
-    } catch (ConfigException _) {
-      return false;
-    }
-  }
-
-  /** Returns a copy with other views, which must belong to the same schema. */
-  public SourceDefinition withViews(List<FragmentView> views, boolean readOnly) {
-    return replace(views, readOnly, source.store());
+  /**
+   * Returns this definition of an earlier version over a later schema: with the later names and
+   * types, without the dropped parts, and with a mapping that names the same tables and columns.
+   */
+  public SourceDefinition translateTo(Schema later) {
+    List<FragmentView> views =
+        source.views().stream()
+            .flatMap(view -> Stream.ofNullable(view.findCounterpart(later)))
+            .toList();
+    Source translated =
+        new Source(
+            source.name(),
+            views,
+            Capabilities.createUnrestricted(
+                views.stream().flatMap(view -> view.fields().stream()).toList()),
+            source.mode(),
+            source.ranges(),
+            1,
+            createStore(
+                source.store().type(),
+                new MappingTranslation(schema, later).translateOptions(source)),
+            null);
+    return new SourceDefinition(later, translated);
   }
 
   /** Returns a copy whose store has these options instead of its own. */
   public SourceDefinition withOptions(Map<String, Object> options) {
-    return replace(source.views(), source.readOnly(), createStore(source.store().type(), options));
-  }
-
-  private SourceDefinition replace(List<FragmentView> views, boolean readOnly, StoreConfig store) {
-    SourceMode versionedMode = source.isLive() ? SourceMode.LIVE : SourceMode.MANAGED;
-    SourceMode mode = readOnly ? SourceMode.READ_ONLY : versionedMode;
-    return new SourceDefinition(
-        schema,
-        new Source(
-            source.name(), views, source.capabilities(), mode, source.ranges(), 1, store, null));
+    return new SourceDefinition(schema, source.withDatabaseOptions(options));
   }
 
   private static StoreConfig createStore(String type, Map<String, Object> options) {
     return new StoreConfig(type, List.of(), List.of(), options);
   }
 
-  /** Reads only the first byte of an encoded definition. */
-  public static boolean decodeReadOnly(ByteReader input) {
-    return input.readByte() == SourceMode.READ_ONLY.ordinal();
-  }
-
   public byte[] encode() {
     return Codecs.encode(this::write);
   }
 
-  public void write(ByteWriter output) {
+  private void write(ByteWriter output) {
     output.writeByte(source.mode().ordinal());
     writeSchema(output);
     output.writeByteArray(SourceViews.of(source).encode());
@@ -131,7 +114,7 @@ public record SourceDefinition(Schema schema, Source source) {
     return read(new ByteReader(encoded));
   }
 
-  public static SourceDefinition read(ByteReader input) {
+  private static SourceDefinition read(ByteReader input) {
     SourceMode mode = SourceMode.values()[input.readByte()];
     Schema schema = readSchema(input);
     SourceViews views = Objects.requireNonNull(SourceViews.decode(schema, input.readByteArray()));

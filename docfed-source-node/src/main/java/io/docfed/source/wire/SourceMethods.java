@@ -34,12 +34,6 @@ public final class SourceMethods {
   /** A {@link #SUBQUERY} that a node also answers before it is ready, for another partition. */
   public static final int PARTITION_SUBQUERY = 110;
 
-  /**
-   * Mediators serve this too. Request: {@link SourceViews}. Response: one byte, 1 if the node's
-   * federation file covers them.
-   */
-  public static final int KNOWS_VIEWS = 111;
-
   /** Response: the names of the columns or properties whose data an {@link #EXPORT} lacks. */
   public static final int LIST_UNMAPPED_DATA = 112;
 
@@ -106,4 +100,13 @@ public final class SourceMethods {
   public static final int LIST_WRITE_RULES = 169;
 
   private SourceMethods() {}
+
+  /** Returns whether the method stages changes, or depends on the rows that they may have. */
+  public static boolean isWrite(int method) {
+    return switch (method) {
+      case PREPARE, PREPARE_UPLOADED, CHECK_CHANGES, LOAD_CHUNK, GENERATE_IMPORT, FINISH_IMPORT ->
+          true;
+      default -> false;
+    };
+  }
 }

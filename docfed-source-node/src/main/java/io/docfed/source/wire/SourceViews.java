@@ -1,6 +1,5 @@
 package io.docfed.source.wire;
 
-import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.io.ByteReader;
@@ -14,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A source's name and views, in the encoding that the commit log's metadata stores. */
+/** A source's name and views, in the encoding that the commit log stores. */
 public record SourceViews(String sourceName, List<FragmentView> views) {
   public static SourceViews of(Source source) {
     return new SourceViews(source.name(), source.views());
@@ -36,12 +35,6 @@ public record SourceViews(String sourceName, List<FragmentView> views) {
     return own != null && toAtom(view).implies(toAtom(own));
   }
 
-  /** Returns whether these views select the row and all of its values. */
-  public boolean coversRow(int fragmentIndex, Row row) {
-    FragmentView own = findView(fragmentIndex);
-    return own != null && own.coversRow(row);
-  }
-
   /** Returns whether these views have the fragment, with a selection that excludes the row. */
   public boolean rejectsRow(int fragmentIndex, Row row) {
     FragmentView own = findView(fragmentIndex);
@@ -57,13 +50,6 @@ public record SourceViews(String sourceName, List<FragmentView> views) {
 
   private static Atom toAtom(FragmentView view) {
     return new Atom(view.fragment(), view.selection());
-  }
-
-  /** Returns whether the federation has the source, with views that cover the encoded ones. */
-  public static boolean areKnown(Federation federation, byte[] encoded) {
-    Source source = federation.findSource(decodeSourceName(encoded));
-    SourceViews decoded = decode(federation.getSchema(), encoded);
-    return source != null && decoded != null && of(source).coversViews(decoded);
   }
 
   public byte[] encode() {

@@ -3,10 +3,7 @@ package io.docfed.source.wire;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -65,24 +62,8 @@ public final class SubqueryCodec {
     output.writeVarLong(snapshot.getLastCommit(shard));
     output.writeBoolean(bulk);
     write(output, subquery);
-    output.writeVarLong(FieldFingerprint.compute(subquery));
-    return output.toByteArray();
-  }
 
-  /**
-   * Reads the subquery of a request, with the checks of {@link #read}. Throws SOURCE_ERROR if its
-   * sender declares one of its fields differently, and would therefore misread the result.
-   */
-  public static Subquery<?> readRequest(Schema schema, Source source, ByteReader input) {
-    Subquery<?> subquery = read(schema, input);
-    if (input.readVarLong() != FieldFingerprint.compute(subquery)) {
-      throw new DocfedException(
-          ErrorCode.SOURCE_ERROR,
-          "source "
-              + source.name()
-              + " declares a requested field with another name or type: restart its nodes and the mediator with the current federation file");
-    }
-    return subquery;
+    return output.toByteArray();
   }
 
   public static void write(ByteWriter output, Subquery<?> subquery) {

@@ -37,6 +37,7 @@ import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.SourceClient;
+import io.docfed.source.node.definition.SourceHistory;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.StoreWrite;
@@ -113,14 +114,17 @@ public final class ShardCluster implements AutoCloseable {
   }
 
   void startNode(int index) throws IOException {
+    String name = "shop-" + index;
+    Transport own = new Transport(CREDENTIALS, 1);
     nodes[index] =
-        SourceNode.start(
-            federation,
-            topology,
-            "shop-" + index,
-            CREDENTIALS,
+        SourceNode.open(
+            new SourceNode.Placement(federation, topology, name),
+            SourceHistory.NONE,
+            0,
             getDirectory(index),
-            _ -> getShareLog());
+            own,
+            getShareLog());
+    var _ = own.listen(topology.getNode(name), nodes[index].getRoutes());
   }
 
   /** Returns a view of the current log that a node cannot close, and that can be disconnected. */

@@ -44,6 +44,11 @@ public interface StoreProvider {
 
   /** Opens an external shard's store as that of a read-only source, which changes nothing. */
   default Store openReadOnly(Schema schema, Shard shard) {
+    return open(schema, toReadOnlyShard(shard), NO_DIRECTORY, false);
+  }
+
+  /** Returns the same database as a shard of a read-only source. */
+  default Shard toReadOnlyShard(Shard shard) {
     Source source = shard.source();
     StoreConfig managed = source.store();
     StoreConfig store =
@@ -62,7 +67,7 @@ public interface StoreProvider {
             source.replicaCount(),
             store,
             null);
-    return open(schema, new Shard(shard.index(), readOnly, shard.number()), NO_DIRECTORY, false);
+    return new Shard(shard.index(), readOnly, shard.number());
   }
 
   /**

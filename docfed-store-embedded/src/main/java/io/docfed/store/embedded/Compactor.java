@@ -187,10 +187,7 @@ final class Compactor implements AutoCloseable {
   /** Begins with the largest ids, which searches in the default order read first. */
   private Stream<SegmentView> streamReindexable(List<SegmentView> segments) {
     return segments.reversed().stream()
-        .filter(
-            view ->
-                new SegmentReindexer(directory.recorded().getSchema(), view.segment())
-                    .isApplicable())
+        .filter(view -> new SegmentReindexer(directory.schema(), view.segment()).isApplicable())
         .filter(
             view -> 2 * view.segment().getByteSize() < directory.path().toFile().getUsableSpace());
   }
@@ -230,8 +227,7 @@ final class Compactor implements AutoCloseable {
 
   /** Selects nothing if the disk could not hold the output beside the input. */
   List<SegmentView> selectLongMerge(List<SegmentView> segments) {
-    List<SegmentView> inputs =
-        MergePolicy.select(segments, directory.recorded().getSchema().getConfiguration());
+    List<SegmentView> inputs = MergePolicy.select(segments, directory.schema().getConfiguration());
     long inputBytes = inputs.stream().mapToLong(view -> view.segment().getByteSize()).sum();
     long spoolBytes = Math.min(settings.segmentLimits().maxSpoolBytes(), 8 * inputBytes);
     return inputs.isEmpty() || inputBytes + spoolBytes < directory.path().toFile().getUsableSpace()

@@ -88,13 +88,7 @@ final class EmbeddedStore implements Store {
           DurableFiles.syncFile(path.resolve(".."));
         }
         return new EmbeddedStore(
-            new SegmentDirectory(
-                segments,
-                schema,
-                new RecordedSchema(schema, manifest),
-                settings,
-                durable,
-                new ReadValidator(path)),
+            new SegmentDirectory(segments, schema, settings, durable, new ReadValidator(path)),
             manifest);
       } catch (IOException | RuntimeException e) {
         manifest.close();
@@ -152,7 +146,7 @@ final class EmbeddedStore implements Store {
     scrubber.verifyChecksums();
     List<DocumentChange> changes = List.copyOf(write.changes());
     checkChanges(changes);
-    directory.recorded().recordFieldsOf(changes);
+
     long previousPosition = getPosition();
     Manifest.Batch batch = manifest.beginBatch();
     write.journalPuts().forEach(batch::putJournal);
@@ -205,7 +199,7 @@ final class EmbeddedStore implements Store {
 
   @Override
   public BulkLoad beginLoad(String importId) {
-    directory.recorded().recordAllFields();
+
     return new SegmentLoad(importId, directory, staging, manifest);
   }
 

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -29,7 +30,12 @@ public final class EmbeddedStoreProvider implements StoreProvider {
   }
 
   @Override
-  public Store open(Schema schema, Shard shard, Path directory, boolean durable) {
+  public List<String> checkSource(Schema schema, Shard shard, boolean scansValues) {
+    checkOptions(shard);
+    return List.of();
+  }
+
+  private static void checkOptions(Shard shard) {
     Map<String, Object> options = shard.source().store().options();
     if (!Set.of(StoreConfig.DERIVE_INDEXES).containsAll(options.keySet())
         || !(options.getOrDefault(StoreConfig.DERIVE_INDEXES, true) instanceof Boolean)) {
@@ -38,6 +44,11 @@ public final class EmbeddedStoreProvider implements StoreProvider {
           "the embedded store of source %s has only the option %s: true or false, but got %s"
               .formatted(shard.source(), StoreConfig.DERIVE_INDEXES, options.keySet()));
     }
+  }
+
+  @Override
+  public Store open(Schema schema, Shard shard, Path directory, boolean durable) {
+    checkOptions(shard);
     try {
       Files.createDirectories(directory);
     } catch (IOException e) {

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 record SegmentDirectory(
     Path path,
     StoreSchema schema,
-    RecordedSchema recorded,
     StoreSettings settings,
     boolean durable,
     ReadValidator validator) {
@@ -33,7 +32,7 @@ record SegmentDirectory(
   }
 
   SegmentWriter createWriter() {
-    return new SegmentWriter(path, recorded.getSchema(), settings.segmentLimits(), durable);
+    return new SegmentWriter(path, schema, settings.segmentLimits(), durable);
   }
 
   List<Path> listFiles() throws IOException {
@@ -87,7 +86,7 @@ record SegmentDirectory(
     try {
       validator.runRead(
           () -> {
-            new SegmentReindexer(recorded.getSchema(), segment)
+            new SegmentReindexer(schema, segment)
                 .writeCopy(file, settings.segmentLimits().maxHeapBytes(), durable);
             return file;
           });

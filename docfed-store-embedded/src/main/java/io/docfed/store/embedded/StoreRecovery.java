@@ -47,8 +47,7 @@ final class StoreRecovery {
         segments.add(directory.openSegment(file, attached.getOrDefault(name, 0L)));
       }
 
-      StoreDescription.describeSchema(directory.recorded().getSchema())
-          .forEach(batch::putDescription);
+      StoreDescription.describeSchema(schema).forEach(batch::putDescription);
       batch.commit();
       // The manifest that was read may not have been durable, and an older one needs other files.
       manifest.sync();

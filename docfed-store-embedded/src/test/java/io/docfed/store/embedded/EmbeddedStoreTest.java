@@ -316,33 +316,6 @@ class EmbeddedStoreTest {
   }
 
   @Test
-  void withdrawsAppendedFieldsOnlyUntilTheyHaveAValue() {
-    Schema oldSchema = removeLastFields(schema, Set.of("note", "shipped_on"));
-    Source oldSource = createPlainSource(oldSchema);
-    RandomStoreWorkload old =
-        new RandomStoreWorkload(
-            new RandomDocuments(oldSchema, oldSource, new Random(1), documents.getIdCount(), 300),
-            reference);
-    try (Store store = openStore(oldSchema, oldSource)) {
-      old.importDocuments(store, 0.8);
-    }
-    try (Store store = openStore(schema, source)) {
-      old.applyWrites(store, 200);
-      workload.checkContent(store);
-      workload.checkSubqueries(store, 100);
-    }
-    try (Store store = openStore(oldSchema, oldSource)) {
-      old.checkContent(store);
-    }
-    try (Store store = openStore(schema, source)) {
-      workload.applyWrites(store, 200);
-      workload.checkContent(store);
-    }
-    assertThatThrownBy(() -> openStore(oldSchema, oldSource))
-        .hasMessageContaining("but configured as nothing");
-  }
-
-  @Test
   void addsIndexesWithoutChangingDocumentsOrTheirImports() throws IOException {
     Capabilities all = source.capabilities();
     Source unindexed =

@@ -5,9 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Stopwatch;
 import io.docfed.commitlog.LogHead;
 import io.docfed.model.Deadline;
-import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdRange;
-import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.client.SourceClient;
 import io.docfed.storage.DurableFiles;
 import io.docfed.view.storage.Slice;
@@ -56,13 +54,6 @@ public final class SliceFactory {
   void buildSlice(StoredView view, ReadPlan plan, IdRange range, Deadline deadline)
       throws IOException, InterruptedException {
     LogHead head = environment.log().readHead(deadline);
-    for (Source source :
-        ViewFingerprints.listInputSources(environment.federation(), view.getDefinition())) {
-      // This process may have restarted before the nodes of a source that becomes managed.
-      if (DefinitionRegistry.isReadOnly(source, environment.log().getKnownMetadata())) {
-        throw DefinitionRegistry.createPendingError(source);
-      }
-    }
     Slice slice = view.createSlice(new SliceDescriptor(range, getFingerprint(view)));
     try {
       SourceCalls calls =

@@ -6,13 +6,10 @@ import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
-import io.docfed.model.OutdatedMediatorException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.change.RowChange;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.schema.Fragment;
 import io.docfed.view.storage.IdRanges;
 import io.docfed.view.storage.Slice;
 import java.util.ArrayList;
@@ -106,20 +103,12 @@ final class PageReplay {
     }
     for (ShardChange change : commit.changes()) {
       Source source = sourcesByShard.get(change.shardName());
-      if (source == null
-          || !change.change().rows().stream().allMatch(row -> isKnown(source, row))) {
-        throw new OutdatedMediatorException(List.of(change.shardName()));
+      // A slice that replays the commits of a removed source is about to be discarded.
+      if (source == null) {
+        continue;
       }
       collected.forEach(update -> update.addChanges(source, change.change().rows()));
     }
-  }
-
-  /**
-   * Returns false for a fragment that a source gained after this process read its configuration.
-   */
-  private boolean isKnown(Source source, RowChange change) {
-    Fragment fragment = federation.getSchema().findFragment(change.fragmentIndex());
-    return fragment != null && source.findView(fragment) != null;
   }
 
   private static List<SliceWriter> listAffected(

@@ -15,7 +15,6 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.io.Codecs;
 import io.docfed.rpc.Routes;
 import io.docfed.source.client.SourceClient;
-import io.docfed.source.client.ViewRegistry;
 import io.docfed.storage.DurableFiles;
 import io.docfed.view.ViewRead;
 import io.docfed.view.ViewReader;
@@ -129,8 +128,6 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     }
 
     Federation federation = environment.federation();
-    // With an outdated federation file, a build would miss the documents of a new source.
-    ViewRegistry.installCheck(environment.log(), federation);
     fingerprints = new ViewFingerprints(federation, environment.log());
     follower = new ViewFollower(federation, environment.log(), settings.maxRowCount(), lifetime);
     gapFiller = new GapFiller(environment, follower, settings.maxRowCount(), lifetime);

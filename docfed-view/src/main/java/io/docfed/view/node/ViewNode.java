@@ -3,10 +3,13 @@ package io.docfed.view.node;
 import com.google.common.io.Closer;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.NodeDefinition;
+import io.docfed.definition.host.CallAdmission;
+import io.docfed.definition.host.DefinitionHost;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
-import io.docfed.rpc.Credentials;
 import io.docfed.rpc.Routes;
-import io.docfed.rpc.RpcServer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
@@ -16,68 +19,137 @@ import io.docfed.view.build.ViewEnvironment;
 import io.docfed.view.query.ViewQueryService;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** A process that stores one shard of the materialized views, and answers searches on it. */
+/**
+ * A process that stores one shard of the materialized views, and answers searches on it. Each
+ * version of the definition gets a new {@link ViewHost}, which takes over the unchanged slices.
+ */
 public final class ViewNode implements AutoCloseable {
-  private final Closer resources;
-  private final ViewHost host;
+  /** How long calls wait for the slices that a new host has taken over. */
+  private static final Duration READY_TIMEOUT = Duration.ofMillis(500);
 
-  private ViewNode(Closer resources, ViewHost host) {
-    this.resources = resources;
-    this.host = host;
+  private final DefinitionHost.Bootstrap bootstrap;
+  private final Path directory;
+  private final BuildSettings settings;
+  private final DefinitionHost definitionHost;
+  private volatile @Nullable ViewHost host;
+  private Closer resources = Closer.create();
+  private long version;
+
+  private ViewNode(DefinitionHost.Bootstrap bootstrap, Path directory, BuildSettings settings) {
+    this.bootstrap = bootstrap;
+    this.directory = directory;
+    this.settings = settings;
+    definitionHost =
+        new DefinitionHost(
+            bootstrap,
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+            _ -> false);
   }
 
   /** Starts to listen. The node becomes ready once its stored slices have caught up. */
   public static ViewNode start(
-      Federation federation,
-      Topology topology,
-      String nodeName,
-      Credentials credentials,
-      Path directory,
-      BuildSettings settings)
+      DefinitionHost.Bootstrap bootstrap, Path directory, BuildSettings settings)
       throws IOException {
-    Closer resources = Closer.create();
+    ViewNode node = new ViewNode(bootstrap, directory, settings);
     try {
-      Topology.Node node = topology.getNode(nodeName);
-      Transport transport =
-          new Transport(
-              credentials, Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
-      resources.register(transport::close);
-      CommitLog log = CommitLogs.connect(federation, topology, transport);
-      resources.register(log::close);
-      RemoteSources sources = new RemoteSources(federation, topology, transport);
-      resources.register(sources::close);
-      ViewHost host =
-          new ViewHost(
-              new ViewEnvironment(federation, sources, log),
-              new ViewHost.Assignment(
-                  ViewLayout.listViews(federation, topology, Topology.Role.VIEW),
-                  node.shardIndex(),
-                  ViewLayout.countShards(topology),
-                  Replicas.connect(topology, node, transport)),
-              directory.resolve("views"),
-              settings);
-      resources.register(host::close);
-      Routes routes = new Routes();
-      host.addRoutes(routes);
-      ViewQueryService queries = new ViewQueryService(federation, host);
-      resources.register(queries::close);
-      queries.addRoutes(routes);
-      RpcServer server = transport.listen(node, routes);
-      resources.register(server::close);
-      return new ViewNode(resources, host);
+      node.definitionHost.start(new Routes(), node::switchTo);
     } catch (IOException | RuntimeException e) {
-      resources.close();
+      node.close();
       throw e;
     }
+    return node;
   }
 
-  public ViewHost getHost() {
-    return host;
+  public boolean isReady() {
+    ViewHost current = host;
+    return current != null && current.isReady();
+  }
+
+  /** Returns a future that completes once the node has stopped permanently. */
+  public CompletableFuture<IOException> getFailure() {
+    return definitionHost.getFailure();
+  }
+
+  private boolean switchTo(NodeDefinition definition) throws IOException {
+    if (definition.getVersion() == version) {
+      return true;
+    }
+    Closer previousResources = resources;
+    resources = Closer.create();
+    try (previousResources) {
+      if (definition.definition().findNode(bootstrap.nodeName()) == null) {
+        definitionHost
+            .getGate()
+            .close(
+                "the cluster definition has no node "
+                    + bootstrap.nodeName()
+                    + "; add it with `docfed cluster apply`, or stop it");
+        host = null;
+      } else {
+        openHost(definition);
+      }
+    }
+    version = definition.getVersion();
+    return true;
+  }
+
+  private void openHost(NodeDefinition definition) throws IOException {
+    Federation federation = definition.federation();
+    Topology topology = definition.topology();
+    Topology.Node node = topology.getNode(bootstrap.nodeName());
+    ClusterDefinition.History history = definition.definition().history();
+    Transport transport =
+        definitionHost.bindTransport(definition.getVersion(), history.oldestSnapshot());
+    resources.register(transport::close);
+    CommitLog log = CommitLogs.connect(federation, topology, transport);
+    resources.register(log::close);
+    RemoteSources sources = new RemoteSources(federation, topology, transport);
+    resources.register(sources::close);
+
+    ViewHost previous = host;
+    ViewHost next =
+        new ViewHost(
+            new ViewEnvironment(federation, sources, log),
+            new ViewHost.Assignment(
+                ViewLayout.listViews(federation, topology, Topology.Role.VIEW),
+                node.shardIndex(),
+                ViewLayout.countShards(topology),
+                Replicas.connect(topology, node, transport)),
+            directory.resolve("views"),
+            settings,
+            previous);
+    resources.register(next::close);
+    Routes routes = new Routes();
+    next.addRoutes(routes);
+    ViewQueryService queries = new ViewQueryService(federation, next);
+    resources.register(queries::close);
+    queries.addRoutes(routes);
+
+    if (previous != null) {
+      Deadline.after(READY_TIMEOUT).pollUntil(next::isReady);
+      definitionHost.suspendCalls();
+    }
+    host = next;
+    definitionHost
+        .getGate()
+        .open(
+            new CallAdmission(
+                definition.getVersion(),
+                history.oldestCompatibleVersion(),
+                CallAdmission.Phase.OPEN),
+            routes);
   }
 
   @Override
   public void close() throws IOException {
-    resources.close();
+    definitionHost.stopFollowing();
+    try (definitionHost) {
+      definitionHost.getGate().close("it is stopping");
+      resources.close();
+    }
   }
 }

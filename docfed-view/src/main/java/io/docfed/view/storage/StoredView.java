@@ -20,7 +20,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,8 +27,6 @@ import org.slf4j.LoggerFactory;
 /** The slices of one view in this process, and their directory. Thread-safe. */
 public final class StoredView implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoredView.class);
-
-  private static final long RELEASE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final MaterializedView definition;
   private final Path directory;
@@ -150,9 +147,7 @@ public final class StoredView implements AutoCloseable {
   /** Closes the slices, and waits until their running reads have released their files. */
   public void closeAndAwaitReads(Deadline deadline) {
     close();
-    while (!slices.stream().allMatch(Slice::isReleased) && !deadline.isExpired()) {
-      LockSupport.parkNanos(RELEASE_POLL_NANOS);
-    }
+    deadline.pollUntil(() -> slices.stream().allMatch(Slice::isReleased));
   }
 
   @Override

@@ -1,11 +1,13 @@
 package io.docfed.view.storage;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Source;
-import io.docfed.source.client.ViewRegistry;
+import io.docfed.model.subquery.Atom;
+import io.docfed.source.client.InitialRows;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,8 +16,8 @@ import java.util.Map;
 
 /**
  * Identifies what a view holds apart from the commits: its definition, and the rows that its
- * external databases began with. Adopting another database or widening a source changes those
- * without a commit. Thread-safe.
+ * external databases began with. Adding, widening or removing a source changes those without a
+ * commit. Thread-safe.
  */
 public final class ViewFingerprints {
   /** Rebuilds the slices of earlier releases, which may have copied owners' rows wrongly. */
@@ -27,7 +29,7 @@ public final class ViewFingerprints {
   private final CommitLog log;
   private volatile Entry cached;
 
-  /** The log needs a {@linkplain CommitLog#setMetadataCheck metadata check}. */
+  /** The log's client must not be a follower, whose known metadata can be outdated. */
   public ViewFingerprints(Federation federation, CommitLog log) {
     this.federation = federation;
     this.log = log;
@@ -70,9 +72,10 @@ public final class ViewFingerprints {
       }
       listInputSources(federation, view).stream()
           .filter(source -> source.store().getProperties().hasExternalDatabase())
-          .flatMap(source -> ViewRegistry.listContentKeys(federation, source, metadata).stream())
+          .map(source -> describeOwnerRows(source, metadata))
           .sorted()
           .forEach(parts::add);
+      federation.getRemovedSourceNames().stream().sorted().forEach(parts::add);
       fingerprints.put(
           view.name(),
           Hashing.farmHashFingerprint64()
@@ -80,5 +83,16 @@ public final class ViewFingerprints {
               .asLong());
     }
     return new Entry(metadata, fingerprints);
+  }
+
+  private String describeOwnerRows(Source source, Map<String, byte[]> metadata) {
+    return source
+        + source.views().stream()
+            .map(view -> MaterializedView.describe(new Atom(view.fragment(), view.selection())))
+            .filter(text -> !text.endsWith("[]"))
+            .toList()
+            .toString()
+        + Lists.transform(
+            federation.getShards(source), shard -> InitialRows.getGeneration(shard, metadata));
   }
 }

@@ -10,7 +10,7 @@ import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.client.InitialRows;
 import io.docfed.view.build.BuildSettings;
 import io.docfed.view.build.Replicas;
 import java.io.IOException;
@@ -153,7 +153,7 @@ class ViewRecoveryTest extends ViewFixture {
             .getShards(requireNonNull(sources.federation.findSource("billing")))
             .getFirst();
     sources.log.putMetadata(
-        ViewRegistry.formatAdoptionKey(billing, 1), new byte[1], Deadline.createUnlimited());
+        InitialRows.formatKey(billing, 1), new byte[1], Deadline.createUnlimited());
 
     assertThat(checkRead(host, "all", 1).uncoveredRanges()).containsExactly(IdRange.ALL);
     assertThat(host.getFingerprint("all")).isNotEqualTo(oldFingerprint);

@@ -10,9 +10,16 @@ const REFRESH_MILLIS = 1500;
 const STATUS_TIMEOUT_MILLIS = 1000;
 
 /** @param {Cluster} cluster */
-function describeCluster({ source_nodes: nodes, snapshot }) {
+function describeCluster({ source_nodes: nodes, snapshot, definition }) {
   const readyCount = nodes.filter(({ state }) => state === "ready").length;
-  return `${readyCount} of ${nodes.length} nodes ready · ${snapshot === null ? "the commit log is unavailable" : `snapshot ${snapshot}`}`;
+  return `${readyCount} of ${nodes.length} nodes ready · definition version ${definition.version} · ${snapshot === null ? "the commit log is unavailable" : `snapshot ${snapshot}`}`;
+}
+
+/** @param {Definition} definition */
+function describePendingChange({ pending }) {
+  if (pending === null) return "";
+  const steps = pending.steps.length === 0 ? "" : `: ${pending.steps.join(", ")}`;
+  return `Version ${pending.version} of the definition is being applied${steps}.`;
 }
 
 /** @param {Schema} schema @param {AbortSignal} signal */
@@ -22,9 +29,11 @@ export function createSourcesPage(schema, signal) {
   const runningQueries = createRunningQueries();
   const summary = createElement("span.muted");
   const failure = createElement("div");
+  const change = createElement("div");
   const cards = createElement(
     "div",
     { hidden: true },
+    change,
     createElement("section.card", sourceMap.element),
     viewList.element,
     runningQueries.element,
@@ -38,6 +47,8 @@ export function createSourcesPage(schema, signal) {
         ["cluster", "views", "queries"].map((path) => callApi(path, options)),
       );
       setChildren(summary, describeCluster(cluster));
+      const notice = describePendingChange(cluster.definition);
+      if (change.textContent !== notice) setChildren(change, notice === "" ? [] : createBanner("info", notice));
       sourceMap.showNodes(cluster.source_nodes);
       viewList.showReplicas(views);
       runningQueries.showQueries(queries);

@@ -86,9 +86,7 @@ final class ImportApplier {
     }
     stagingListener.accept(
         Code.COPYING.withMessage("it is generating import " + importId + " again"));
-    ImportDigest digest =
-        data.imports.generate(
-            importId, generatedImport, log.readMetadata(lifetime), _ -> lifetime.check());
+    ImportDigest digest = data.imports.generate(importId, generatedImport, _ -> lifetime.check());
     if (generatedImport.matches(digest)) {
       data.imports.finish(importId, digest.documentCount());
     } else {

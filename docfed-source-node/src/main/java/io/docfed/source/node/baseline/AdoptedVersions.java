@@ -51,10 +51,8 @@ public final class AdoptedVersions {
   private final CommitLog log;
   private final ShardStorage storage;
 
-  /** Every later amendment writes its header. Null while a mediator may still omit that. */
-  private volatile @Nullable Snapshot managedSnapshot;
-
-  private volatile boolean isCopied;
+  /** Every later amendment writes its header. */
+  private @Nullable Snapshot managedSnapshot;
 
   public AdoptedVersions(Federation federation, Shard shard, CommitLog log, ShardStorage storage) {
     this.federation = federation;
@@ -70,26 +68,16 @@ public final class AdoptedVersions {
         && federation.getRootGroup().sources().contains(source);
   }
 
-  /** Reports that no amendment after {@code snapshot} treats the source as read-only. */
-  public void markManaged(Snapshot snapshot) {
-    if (managedSnapshot == null) {
-      managedSnapshot = snapshot;
-    }
-  }
-
-  public boolean isCopied() {
-    return isCopied || !isNeeded(federation, shard.source());
-  }
-
   /**
    * Copies the versions once for each database, on the thread that applies commits. Returns false
    * if the store must apply more commits first.
    */
   public boolean tryCopy(Deadline deadline) {
-    Snapshot snapshot = managedSnapshot;
-    if (snapshot == null || !isNeeded(federation, shard.source())) {
+    if (!isNeeded(federation, shard.source())) {
       return true;
     }
+    Snapshot snapshot = managedSnapshot == null ? log.readSnapshot(deadline) : managedSnapshot;
+    managedSnapshot = snapshot;
     if (storage.call(data -> data.versions.getPosition()) < snapshot.getLastCommit(shard)) {
       return false;
     }
@@ -107,7 +95,7 @@ public final class AdoptedVersions {
               data.versions.writeJournal(
                   new JournalUpdate(Map.of(JOURNAL_KEY, new byte[0]), List.of())));
     }
-    isCopied = true;
+
     return true;
   }
 

@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Selection;
-import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.client.InitialRows;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.migration.UpgradeRecord;
 import io.docfed.source.node.storage.ShardData;
@@ -38,7 +39,7 @@ public final class Adoption {
   public enum Result {
     ACCEPTED,
     NEEDS_COPY,
-    AWAITS_ATTACHMENT,
+
     DIFFERENT
   }
 
@@ -83,7 +84,7 @@ public final class Adoption {
       return Result.ACCEPTED;
     }
     Entry entry = readLatestEntry(shard, log, lifetime);
-    storage.recordMapping(entry.metadata());
+    storage.recordMapping();
     // A source that was attached as read-only has a commit before its adoption.
     if (entry.checksum() == null
         && !recordsIfAbsent
@@ -98,11 +99,11 @@ public final class Adoption {
     if (!ownChecksum.equals(COPY_MARKER)
         && !ownChecksum.equals(entry.checksum())
         && !matchesInEarlierViews(entry)) {
-      if (entry.checksum() == null || mayReplaceEntry(lastCommit)) {
+      if (entry.checksum() == null || mayReplaceEntry()) {
         entry = replaceEntry(shard, log, entry, ownChecksum, lifetime);
       }
       if (!ownChecksum.equals(entry.checksum())) {
-        return classifyMismatch(ownChecksum, lastCommit);
+        return classifyMismatch(ownChecksum);
       }
     }
     if (entry.checksum() != null) {
@@ -133,25 +134,8 @@ public final class Adoption {
       UpgradeRecord.markRecorded(shard, log, deadline);
     }
     log.putMetadata(
-        ViewRegistry.formatAdoptionKey(shard, entry.generation() + 1),
-        checksum.getBytes(UTF_8),
-        deadline);
+        InitialRows.formatKey(shard, entry.generation() + 1), checksum.getBytes(UTF_8), deadline);
     return readLatestEntry(shard, log, deadline);
-  }
-
-  /** Records the rows of a new store as the initial ones of a shard that has no commit. */
-  public static void replaceInitialRows(ShardStorage storage, CommitLog log, Deadline deadline) {
-    Shard shard = storage.getShard();
-    String checksum =
-        storage.call(
-            data ->
-                data.hasDocuments(deadline)
-                    ? data.computeInitialChecksum(shard.source().views())
-                    : EMPTY_CHECKSUM);
-    Entry entry = readLatestEntry(shard, log, deadline);
-    while (!checksum.equals(entry.checksum())) {
-      entry = replaceEntry(shard, log, entry, checksum, deadline);
-    }
   }
 
   public String describeMissingValues(long commitNumber) {
@@ -198,7 +182,10 @@ public final class Adoption {
       try {
         var _ = log.commitImport("adoption", 0, Map.of(), _ -> true, lifetime);
       } catch (DocfedException e) {
-        RowAttachment.throwUnlessRejection(e);
+        // Another commit has taken the number.
+        if (e.getCode() != ErrorCode.ALREADY_EXISTS && e.getCode() != ErrorCode.VERSION_CONFLICT) {
+          throw e;
+        }
       }
     }
   }
@@ -210,16 +197,15 @@ public final class Adoption {
     return new JournalUpdate(puts, update.deletes());
   }
 
-  /** No query has seen the rows of an unattached shard, so its only replica may change them. */
-  private boolean mayReplaceEntry(long lastCommit) {
-    return isOnlyReplica && state.hidesRows(lastCommit);
+  /** No query has seen the rows of a proposed shard, so its only replica may change them. */
+  private boolean mayReplaceEntry() {
+    return isOnlyReplica && state.isProposed();
   }
 
-  private Result classifyMismatch(String ownChecksum, long lastCommit) {
-    if (!ownChecksum.equals(EMPTY_CHECKSUM) || !storage.call(this::hasNoCommit)) {
-      return Result.DIFFERENT;
-    }
-    return state.showsRows(lastCommit) ? Result.NEEDS_COPY : Result.AWAITS_ATTACHMENT;
+  private Result classifyMismatch(String ownChecksum) {
+    return ownChecksum.equals(EMPTY_CHECKSUM) && storage.call(this::hasNoCommit)
+        ? Result.NEEDS_COPY
+        : Result.DIFFERENT;
   }
 
   private boolean hasNoCommit(ShardData data) {
@@ -270,11 +256,8 @@ public final class Adoption {
   /** Each generation is write-once, so the log decides between concurrent replicas. */
   private static Entry readLatestEntry(Shard shard, CommitLog log, Deadline deadline) {
     Map<String, byte[]> metadata = log.readMetadata(deadline);
-    int generation = 0;
-    while (metadata.containsKey(ViewRegistry.formatAdoptionKey(shard, generation + 1))) {
-      generation++;
-    }
-    byte[] checksum = metadata.get(ViewRegistry.formatAdoptionKey(shard, generation));
+    int generation = InitialRows.getGeneration(shard, metadata);
+    byte[] checksum = metadata.get(InitialRows.formatKey(shard, generation));
     return new Entry(generation, checksum == null ? null : new String(checksum, UTF_8), metadata);
   }
 }

@@ -14,11 +14,9 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
-import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.node.baseline.ValueChecksum.Scope;
-import io.docfed.source.node.definition.EditAttempts;
-import io.docfed.source.node.definition.Visibility;
 import io.docfed.source.node.lifecycle.NodeState;
+import io.docfed.source.node.migration.SourceRecords;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.wire.SourceDefinition;
@@ -27,8 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +40,6 @@ public final class AdoptionCommits {
   /** The name of the commit with the values that a release of format 1 has adopted. */
   public static final String UPGRADE_NAME = "upgrade";
 
-  /** Ends the id of an edit's import, with the number of its {@linkplain EditAttempts attempt}. */
-  private static final Pattern ATTEMPT_SUFFIX = Pattern.compile("-attempt(\\d+)$");
-
   /** Precedes the id of each import that has committed. */
   private static final String RECORDED_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "adoption-commits/";
 
@@ -54,10 +48,7 @@ public final class AdoptionCommits {
    */
   private record Scan(ShardData data, String importId, long checksum) {}
 
-  /**
-   * An edit that selects further rows. {@link Visibility} refuses changes to them until it takes
-   * effect.
-   */
+  /** An edit that selects further rows. No write changes them before they are recorded. */
   private record Widening(SourceViews before, SourceViews after) {
     boolean addsRow(Fragment fragment, Row row) {
       return before.rejectsRow(fragment.index(), row) && !after.rejectsRow(fragment.index(), row);
@@ -89,8 +80,7 @@ public final class AdoptionCommits {
   private final AdoptionPoll poll;
   private volatile @Nullable Scan lastScan;
 
-  /** The name suffix of the last attempt for which this node has committed a fence. */
-  private volatile @Nullable String fencedSuffix;
+  
 
   public AdoptionCommits(
       Schema schema,
@@ -131,45 +121,36 @@ public final class AdoptionCommits {
   }
 
   /**
-   * Records this shard's values of the appended fields, the replaced constants and the newly
-   * selected rows, and returns whether all shards of the source have. Every replica must refuse the
-   * changes that {@link Visibility} does.
-   *
-   * @param attemptNumber see {@link EditAttempts}; null if the source has no recorded definition
+   * Returns whether {@code next} may show values of a managed database that {@code recorded} does
+   * not.
    */
-  public boolean tryRecordEdit(
-      SourceDefinition inEffect,
-      @Nullable Integer attemptNumber,
-      List<Shard> sourceShards,
-      Deadline deadline) {
+  public static boolean showsFurtherValues(SourceDefinition recorded, SourceDefinition next) {
+    return !SourceViews.of(recorded.source()).coversViews(SourceViews.of(next.source()))
+        || !MappingChange.listReplacedConstants(recorded, next).isEmpty();
+  }
+
+  /**
+   * Records this shard's values of the appended fields, the replaced constants and the newly
+   * selected rows, or returns false to be called again. No replica may accept a write until then.
+   *
+   * @param recorded the definition whose values are recorded, over the current schema
+   */
+  public boolean tryRecordEdit(SourceDefinition recorded, Deadline deadline) {
     Source source = shard.source();
-    if (source.readOnly() || !source.store().getProperties().hasExternalDatabase()) {
-      return true;
-    }
-    SourceViews registered = SourceViews.of(inEffect.source());
-    Widening widening = new Widening(registered, SourceViews.of(source));
-    String suffix = attemptNumber == null ? "" : "-attempt" + attemptNumber;
-    return tryRecordValues(
-            "", suffix, listAppendedFields(source, registered), null, sourceShards, deadline)
+    SourceViews views = SourceViews.of(recorded.source());
+    Widening widening = new Widening(views, SourceViews.of(source));
+    return tryRecordValues("", listAppendedFields(source, views), null, deadline)
         && tryRecordValues(
             "constant-",
-            suffix,
-            MappingChange.listReplacedConstants(inEffect, SourceDefinition.of(schema, source)),
+            MappingChange.listReplacedConstants(recorded, SourceDefinition.of(schema, source)),
             null,
-            sourceShards,
             deadline)
         && (storage.call(data -> data.store.refusesUnselectedRows())
-            || tryRecordValues(
-                "", suffix, widening.listAffectedFields(), widening, sourceShards, deadline));
+            || tryRecordValues("", widening.listAffectedFields(), widening, deadline));
   }
 
   private boolean tryRecordValues(
-      String namePrefix,
-      String nameSuffix,
-      List<Field> fields,
-      @Nullable Widening widening,
-      List<Shard> sourceShards,
-      Deadline deadline) {
+      String namePrefix, List<Field> fields, @Nullable Widening widening, Deadline deadline) {
     if (fields.isEmpty()) {
       return true;
     }
@@ -177,15 +158,12 @@ public final class AdoptionCommits {
     if (widening != null) {
       widening.write(description);
     }
-    String name =
-        namePrefix
-            + Hashing.farmHashFingerprint64().hashBytes(description.toByteArray())
-            + nameSuffix;
+    String name = namePrefix + Hashing.farmHashFingerprint64().hashBytes(description.toByteArray());
     if (!isRecorded(shard, name, log.readMetadata(deadline))) {
       if (!state.isReady()) {
         return false;
       }
-      commitFenceOnce(nameSuffix, deadline);
+
       state.awaitCommit(log.readSnapshot(deadline).getLastCommit(shard), deadline);
       String importId = formatImportId(shard, name);
       SourceViews views = SourceViews.of(shard.source());
@@ -195,8 +173,7 @@ public final class AdoptionCommits {
       }
       commitChecksum(name, fields, views, widening, deadline);
     }
-    Map<String, byte[]> metadata = log.readMetadata(deadline);
-    return sourceShards.stream().allMatch(other -> isRecorded(other, name, metadata));
+    return true;
   }
 
   /** Returns false once this node's scan for the import has found no value. */
@@ -205,9 +182,11 @@ public final class AdoptionCommits {
     return scan == null || !scan.importId().equals(importId) || scan.checksum() != 0;
   }
 
-  /** Returns the source's registered views that lack some of its fields. */
+  /** Returns the source's earlier views that lack some of its fields. */
   public List<List<FragmentView>> listEarlierViews(Map<String, byte[]> metadata) {
-    return ViewRegistry.streamDecodedViews(schema, shard.source(), metadata)
+    return Stream.concat(
+            SourceRecords.listViews(schema, shard.source(), metadata).stream(),
+            state.getHistory().listEarlierViews().stream())
         .filter(views -> !listAppendedFields(shard.source(), views).isEmpty())
         .map(SourceViews::views)
         .toList();
@@ -218,13 +197,6 @@ public final class AdoptionCommits {
     commitChecksum(name, fields, views, null, deadline);
   }
 
-  /** A change that was prepared earlier must not commit during a scan. */
-  private void commitFenceOnce(String nameSuffix, Deadline deadline) {
-    if (!nameSuffix.equals(fencedSuffix)) {
-      var _ = log.commitFence(deadline);
-      fencedSuffix = nameSuffix;
-    }
-  }
 
   public static boolean isRecorded(Shard recorder, String name, Map<String, byte[]> metadata) {
     return metadata.containsKey(RECORDED_PREFIX + formatImportId(recorder, name));
@@ -274,10 +246,8 @@ public final class AdoptionCommits {
   }
 
   private boolean isWithdrawn(Commit.Baseline commit, Deadline deadline) {
-    Matcher suffix = ATTEMPT_SUFFIX.matcher(commit.baselineId());
-    return suffix.find()
-        && EditAttempts.isWithdrawn(
-            shard.source(), Integer.parseInt(suffix.group(1)), log.readMetadata(deadline));
+    return SourceRecords.isWithdrawn(
+        shard.source(), commit.baselineId(), () -> log.readMetadata(deadline));
   }
 
   /** Returns whether the commit's checksum still applies, and covers any value but NULL. */
@@ -326,7 +296,7 @@ public final class AdoptionCommits {
     int fieldCount = manifest.readVarInt();
     List<Field> fields = readFields(shard.source(), manifest, fieldCount);
     long checksum = manifest.readSignedVarLong();
-    // An edit can be withdrawn until every shard has recorded it.
+    // A field has been dropped since.
     if (fields.size() < fieldCount) {
       return true;
     }

@@ -37,7 +37,7 @@ public record ExternalRows(
         commits,
         poll,
         versions,
-        new ReplacedRows(log, storage, versions, context.lifetime()),
+        new ReplacedRows(context, versions),
         new ReplicaComparison(shard, storage, poll));
   }
 

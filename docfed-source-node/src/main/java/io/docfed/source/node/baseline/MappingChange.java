@@ -6,13 +6,13 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.config.FederationChange;
+import io.docfed.model.config.ConfigException;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.DateFormat;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
-import io.docfed.source.node.definition.StoredMapping;
+import io.docfed.source.mapping.Remapping;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.wire.SourceDefinition;
@@ -35,7 +35,10 @@ public final class MappingChange {
   private final Shard shard;
   private final Deadline deadline;
 
-  /** The {@code shard} and the {@code schema} are those of the edited federation file. */
+  /**
+   * The {@code recorded} definition must be {@linkplain SourceDefinition#translateTo over} the
+   * schema.
+   */
   public MappingChange(SourceDefinition recorded, Schema schema, Shard shard, Deadline deadline) {
     this.recorded = recorded;
     this.schema = schema;
@@ -54,40 +57,23 @@ public final class MappingChange {
    * cannot tell.
    */
   public void checkKeepsValues() {
-    checkConversions();
-    checkKeepsValues(StoredMapping.read(schema, shard));
-  }
-
-  /**
-   * The database was written with the mapping of stored, or with the recorded one if it is null.
-   */
-  public void checkKeepsValues(@Nullable StoredMapping stored) {
-    checkConversions();
-    if (stored == null) {
-      throwIfDifferent(findDifference(), "");
-      return;
-    }
-    MappingChange change = new MappingChange(stored.restrictTo(recorded), schema, shard, deadline);
-    SourceDefinition edited = SourceDefinition.of(schema, shard.source());
-    if (exists(stored.definition(), edited) && change.compareEntries().needsScan()) {
-      throwIfDifferent(
-          change.compareDatabases(),
-          !exists(recorded, stored.definition())
-              ? ""
-              : " Its database lacks the values of this mapping, because it was written with another one. If that is the mapping of an unfinished edit, keep it for the existing fields, unless another node refuses it. If the database is from an earlier dump, restore a later one.");
-    }
-  }
-
-  private void checkConversions() {
-    throwIfDifferent(compareEntries().difference(), "");
-  }
-
-  private void throwIfDifferent(@Nullable String difference, String advice) {
+    String difference = findDifference();
     if (difference != null) {
-      throw FederationChange.createError(
-          "the mapping of the managed source %s changes %s in shard %s.%s To accept the database's values under this mapping, put it into the cluster's federation file, and run `docfed source rebaseline %s`"
-              .formatted(shard.source(), difference, shard, advice, shard.source()));
+      throw new ConfigException(
+          ("the mapping of the managed source %s changes %s in shard %s, because its database was written with another one."
+                  + " If the database is from an earlier dump, restore a later one. To accept its values under this mapping,"
+                  + " put that into the cluster's federation file, and run `docfed source rebaseline %s`")
+              .formatted(shard.source(), difference, shard, shard.source()));
     }
+  }
+
+  /** Returns whether only the database's rows can tell if the edit keeps all values. */
+  public boolean needsScan() {
+    return compareEntries().needsScan();
+  }
+
+  public Remapping toRemapping() {
+    return new Remapping(readFragments(recorded));
   }
 
   /** Returns what the edit changes, or null if it keeps all values. */

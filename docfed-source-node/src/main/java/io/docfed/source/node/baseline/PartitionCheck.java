@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,11 @@ public final class PartitionCheck {
     }
   }
 
+  /** Compares the ids only with those of the other partitions' shards that pass the test. */
+  public void retainPartitions(Predicate<Shard> isCompared) {
+    otherShards = otherShards.stream().filter(isCompared).toList();
+  }
+
   public boolean isNeeded() {
     Source source = shard.source();
     return source.store().getProperties().hasExternalDatabase()
@@ -95,7 +101,7 @@ public final class PartitionCheck {
    * @return the description of a misplaced id, or null if there is none
    * @throws DocfedException if this store or another partition cannot answer
    */
-  @Nullable StatusReason findMisplacedId(Snapshot snapshot, Deadline deadline) {
+  public @Nullable StatusReason findMisplacedId(Snapshot snapshot, Deadline deadline) {
     IdConflicts conflicts = findConflicts(snapshot, deadline, false);
     return conflicts.isEmpty() ? null : describe(conflicts);
   }
@@ -205,13 +211,13 @@ public final class PartitionCheck {
   }
 
   /** Makes the next {@link #findMisplacedId} begin at the first id. */
-  void restartPass() {
+  public void restartPass() {
     viewIndex = 0;
     remainingRange = IdRange.ALL;
   }
 
   /** Returns whether this shard's rows would be misplaced if another partition held {@code id}. */
-  boolean collidesWith(DocumentId id, Snapshot snapshot, Deadline deadline) {
+  public boolean collidesWith(DocumentId id, Snapshot snapshot, Deadline deadline) {
     return !otherShards.isEmpty()
         && !findOwnIds(Selection.of().withIds(IdList.of(id)), snapshot, deadline).isEmpty();
   }

@@ -1,16 +1,8 @@
 package io.docfed.source.node.definition;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
-import io.docfed.commitlog.CommitLog;
-import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.io.ByteReader;
-import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
-import io.docfed.source.mapping.Remapping;
 import io.docfed.source.node.baseline.Adoption;
-import io.docfed.source.node.baseline.MappingChange;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
@@ -24,24 +16,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The definition with which a managed database is written. Only the columns of its mapping have
  * every commit up to the database's position. It is in the store's journal, so that it stays with
- * the rows in every dump. Its encoding is a stored format.
+ * the rows in every dump.
  */
-public record StoredMapping(SourceDefinition definition) {
+public final class StoredMapping {
   private static final String JOURNAL_KEY = "mapping";
 
-  /** Reads the record without opening the store. Returns null if there is none. */
-  public static @Nullable StoredMapping read(Schema schema, Shard shard) {
-    byte[] encoded = readJournalRecord(schema, shard, JOURNAL_KEY);
-    return encoded == null ? null : decode(encoded);
-  }
+  private StoredMapping() {}
 
   /**
-   * Like {@link #read}, but returns the initial mapping for an adopted database without a record.
+   * Reads the record without opening the store, and ignores the log position that follows it in
+   * format 2. Returns null if there is none.
    */
-  static @Nullable StoredMapping readOrInitial(
-      Schema schema, Shard shard, Map<String, byte[]> metadata) {
-    StoredMapping stored = read(schema, shard);
-    return stored == null && isAdopted(schema, shard) ? findInitial(shard, metadata) : stored;
+  static @Nullable SourceDefinition read(Schema schema, Shard shard) {
+    byte[] encoded = readJournalRecord(schema, shard, JOURNAL_KEY);
+    return encoded == null ? null : SourceDefinition.decode(encoded);
   }
 
   /** Returns false for a new or released database, which replays the whole log. */
@@ -53,25 +41,6 @@ public record StoredMapping(SourceDefinition definition) {
     return hasManagedDatabase(shard)
         ? StoreProvider.forSource(shard.source()).readJournalRecord(schema, shard, key)
         : null;
-  }
-
-  /**
-   * Returns the shard's mapping from before its first edit, or null. It stands in for the record
-   * that the databases and dumps of an earlier release lack.
-   */
-  public static @Nullable StoredMapping findInitial(Shard shard, Map<String, byte[]> metadata) {
-    byte[] encoded = metadata.get(formatInitialKey(shard));
-    return encoded == null ? null : new StoredMapping(SourceDefinition.decode(encoded));
-  }
-
-  /** Returns the key, in the log's metadata, of the definition for {@link #findInitial}. */
-  static String formatInitialKey(Shard shard) {
-    return CommitLog.WRITE_ONCE_PREFIX + "initial-mapping/" + shard.getName();
-  }
-
-  /** Ignores the log position that follows the definition in format 2. */
-  private static StoredMapping decode(byte[] encoded) {
-    return new StoredMapping(SourceDefinition.read(new ByteReader(encoded)));
   }
 
   /** Must precede the first write of rows to the opened store. */
@@ -87,39 +56,8 @@ public record StoredMapping(SourceDefinition definition) {
     }
   }
 
-  Remapping toRemapping() {
-    return new Remapping(MappingChange.readFragments(definition));
-  }
-
   public static boolean hasManagedDatabase(Shard shard) {
     return !shard.source().readOnly()
         && shard.source().store().getProperties().hasExternalDatabase();
-  }
-
-  /** Omits the fields and collections of an edit that is not in recorded. No commit has those. */
-  public SourceDefinition restrictTo(SourceDefinition recorded) {
-    if (recorded.covers(definition)) {
-      return definition;
-    }
-    Map<String, Object> options = new HashMap<>(definition.getMappingOptions());
-    if (options.get("mapping") instanceof Map<?, ?> entries) {
-      Map<String, Object> restricted = new HashMap<>();
-      for (FragmentView view : recorded.source().views()) {
-        if (entries.get(view.fragment().name()) instanceof Map<?, ?> entry) {
-          restricted.put(view.fragment().name(), restrictEntry(entry, view));
-        }
-      }
-      options.put("mapping", restricted);
-    }
-    return recorded.withOptions(options);
-  }
-
-  private static Map<Object, Object> restrictEntry(Map<?, ?> entry, FragmentView view) {
-    Map<Object, Object> restricted = new HashMap<>(entry);
-    if (entry.get("fields") instanceof Map<?, ?> fields) {
-      List<String> names = Lists.transform(view.fields(), Field::name);
-      restricted.put("fields", Map.copyOf(Maps.filterKeys(fields, names::contains)));
-    }
-    return restricted;
   }
 }

@@ -10,8 +10,7 @@ import io.docfed.source.node.apply.Backlog;
 import io.docfed.source.node.apply.CommitWaiters;
 import io.docfed.source.node.apply.LargeCommitLock;
 import io.docfed.source.node.apply.PendingCommits;
-import io.docfed.source.node.definition.Visibility;
-import io.docfed.source.node.read.CapabilityCheck;
+import io.docfed.source.node.definition.SourceHistory;
 import io.docfed.source.node.read.IdConflicts;
 import java.io.IOException;
 import java.util.Locale;
@@ -25,6 +24,9 @@ import org.slf4j.LoggerFactory;
 /** Whether a source node may answer, and how far it has applied the log. Thread-safe. */
 public final class NodeState {
   private static final Logger LOG = LoggerFactory.getLogger(NodeState.class);
+
+  /** The first snapshot of a source that only a proposal has. */
+  public static final long PROPOSED = Long.MAX_VALUE;
 
   public record StateAndReason(State state, StatusReason reason) {}
 
@@ -48,16 +50,13 @@ public final class NodeState {
   public final LargeCommitLock largeCommitGate = new LargeCommitLock();
 
   private final String nodeName;
+  private final SourceHistory history;
   private final CommitWaiters waiters = new CommitWaiters(this);
   private volatile StateAndReason current =
       new StateAndReason(
           State.RECOVERING, Code.STARTING.withMessage("it has not reached the commit log yet"));
 
-  /** The state to report once the node has caught up. It does not decide what the node answers. */
-  private volatile StateAndReason activation =
-      new StateAndReason(State.RECOVERING, Code.STARTING.withMessage("it is activating its views"));
-
-  private volatile @Nullable Visibility visibility;
+  private volatile long firstSnapshot;
   private volatile IdConflicts idConflicts = IdConflicts.NONE;
   private volatile @Nullable Backlog backlog;
   private volatile @Nullable PendingCommits pendingCommits;
@@ -66,8 +65,11 @@ public final class NodeState {
   private volatile boolean applying;
   private volatile Progress progress = Progress.NORMAL;
 
-  public NodeState(String nodeName) {
+  /** See {@link #setFirstSnapshot} for firstSnapshot. */
+  public NodeState(String nodeName, SourceHistory history, long firstSnapshot) {
     this.nodeName = nodeName;
+    this.history = history;
+    this.firstSnapshot = firstSnapshot;
   }
 
   public StateAndReason getCurrent() {
@@ -76,19 +78,7 @@ public final class NodeState {
     if (observed.state() == State.READY && observedProgress != Progress.NORMAL) {
       return new StateAndReason(State.RECOVERING, observedProgress.reason);
     }
-    return observed.state() == State.READY && activation.reason().code() != Code.NONE
-        ? activation
-        : observed;
-  }
-
-  public synchronized void reportActivation(State state, StatusReason reason) {
-    StateAndReason next = new StateAndReason(state, reason);
-    if (!next.equals(activation)) {
-      activation = next;
-      if (isReady()) {
-        LOG.info("Node {}", describe(next));
-      }
-    }
+    return observed;
   }
 
   public IdConflicts getIdConflicts() {
@@ -99,34 +89,22 @@ public final class NodeState {
     this.idConflicts = idConflicts;
   }
 
-  public void setVisibility(@Nullable Visibility visibility) {
-    this.visibility = visibility;
+  public SourceHistory getHistory() {
+    return history;
   }
 
-  /** Throws SOURCE_UNREACHABLE until the node has read the registered views. */
-  public Visibility getVisibility() {
-    Visibility observed = visibility;
-    if (observed == null) {
-      throw new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "node " + describe(getCurrent()));
-    }
-    return observed;
+  /** Sets the snapshot from which an added database's rows are visible, or {@link #PROPOSED}. */
+  public void setFirstSnapshot(long snapshot) {
+    firstSnapshot = snapshot;
   }
 
-  /** See {@link Visibility#earlierCapabilities}. */
-  public @Nullable CapabilityCheck findEarlierCapabilities() {
-    Visibility observed = visibility;
-    return observed == null ? null : observed.earlierCapabilities();
+  public boolean hidesRows(long snapshot) {
+    return snapshot < firstSnapshot;
   }
 
-  /** Like {@link Visibility#hidesRows}, but false until the node has read the registered views. */
-  public boolean hidesRows(long lastCommit) {
-    Visibility observed = visibility;
-    return observed != null && observed.hidesRows(lastCommit);
-  }
-
-  /** The opposite of {@link #hidesRows}, but also false until the node has read the views. */
-  public boolean showsRows(long lastCommit) {
-    return visibility != null && !hidesRows(lastCommit);
+  /** Returns whether no query has seen the shard's rows yet. */
+  public boolean isProposed() {
+    return firstSnapshot == PROPOSED;
   }
 
   public boolean isReady() {

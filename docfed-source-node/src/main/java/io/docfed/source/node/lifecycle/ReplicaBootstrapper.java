@@ -8,9 +8,9 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
+import io.docfed.source.client.InitialRows;
 import io.docfed.source.client.StatusReason;
 import io.docfed.source.client.StatusReason.Code;
-import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.node.apply.CommitApplier;
 import io.docfed.source.node.apply.ShardCommits;
 import io.docfed.source.node.baseline.Adoption;
@@ -115,8 +115,7 @@ final class ReplicaBootstrapper {
         !externalRows.poll().isOnlyReplica()
             && shard.source().store().getProperties().hasExternalDatabase()
             && isStoreEmpty();
-    if (canTakeCopy
-        && !log.readMetadata(lifetime).containsKey(ViewRegistry.formatAdoptionKey(shard, 1))) {
+    if (canTakeCopy && !log.readMetadata(lifetime).containsKey(InitialRows.formatKey(shard, 1))) {
       // The shard may yet adopt another replica's rows.
       String refusal = externalRows.poll().findRefusal(AdoptionPoll.INITIAL_ADOPTION_ID);
       if (refusal != null) {
@@ -148,10 +147,6 @@ final class ReplicaBootstrapper {
     return switch (result) {
       case ACCEPTED -> new ReplicaEvent.Succeeded();
       case NEEDS_COPY -> new ReplicaEvent.CopyNeeded(lastCommit, "adopted from its database");
-      case AWAITS_ATTACHMENT ->
-          new ReplicaEvent.Refused(
-              Code.AWAITING_REPLICA.withMessage(
-                  "its database is empty, and it waits until the adopted rows are attached"));
       case DIFFERENT ->
           new ReplicaEvent.Refused(Code.ROWS_DIFFER.withMessage(adoption.describeDifference()));
     };

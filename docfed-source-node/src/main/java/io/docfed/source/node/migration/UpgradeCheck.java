@@ -37,11 +37,9 @@ public final class UpgradeCheck {
     if (refusal != null) {
       return Code.AWAITING_REPLICA.withMessage(externalRows.adoption().appendRemedy(refusal));
     }
-    long lastCommit = head.getLastCommit(context.shard());
-    // A commit would make the rows of an unattached shard visible.
-    if (wasForced || context.state().hidesRows(lastCommit)) {
+    if (wasForced || context.state().isProposed()) {
       UpgradeRecord.markRecorded(context.shard(), context.log(), context.lifetime());
-    } else if (context.state().showsRows(lastCommit)) {
+    } else {
       record.tryRecordValues(metadata);
     }
     return Code.ADOPTING.withMessage("it is recording the rows that it has adopted");

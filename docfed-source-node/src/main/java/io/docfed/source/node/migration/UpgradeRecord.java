@@ -2,6 +2,7 @@ package io.docfed.source.node.migration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
@@ -15,7 +16,7 @@ import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
-import io.docfed.source.client.ViewRegistry;
+import io.docfed.source.client.InitialRows;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.node.baseline.AdoptionCommits;
 import io.docfed.source.node.lifecycle.ReplicaContext;
@@ -77,19 +78,26 @@ public final class UpgradeRecord {
    */
   boolean isPending(Map<String, byte[]> metadata) {
     byte[] marker = metadata.get(MARKER_PREFIX + shard.getName());
-    return metadata.containsKey(ViewRegistry.formatAdoptionKey(shard, 1))
+    return metadata.containsKey(InitialRows.formatKey(shard, 1))
         && (marker == null || marker[0] != RECORDED_MARKER);
   }
 
   /** Commits the checksums, unless the store lacks a commit. */
   void tryRecordValues(Map<String, byte[]> metadata) {
-    SourceViews views =
-        ViewRegistry.findViews(context.storage().getSchema(), shard.source(), metadata);
-    if (views != null
-        && !(tryRecordItemKeys(views, metadata) && tryRecordAdoptedValues(views, metadata))) {
+    SourceViews views = findUpgradedViews(metadata);
+    if (!tryRecordItemKeys(views, metadata) || !tryRecordAdoptedValues(views, metadata)) {
       return;
     }
     markRecorded(shard, log, lifetime);
+  }
+
+  /** Returns the views that were in effect at the upgrade. */
+  private SourceViews findUpgradedViews(Map<String, byte[]> metadata) {
+    return SourceRecords.listViews(context.storage().getSchema(), shard.source(), metadata).stream()
+        .reduce((left, right) -> left.coversViews(right) ? left : right)
+        .orElse(
+            Iterables.getFirst(
+                context.state().getHistory().listEarlierViews(), SourceViews.of(shard.source())));
   }
 
   static boolean holdsHeaderAndItems(List<FragmentView> views) {
@@ -128,7 +136,7 @@ public final class UpgradeRecord {
     if (metadata.containsKey(MARKER_PREFIX + shard.getName())) {
       return true;
     }
-    boolean hasReplacedRows = metadata.containsKey(ViewRegistry.formatAdoptionKey(shard, 2));
+    boolean hasReplacedRows = metadata.containsKey(InitialRows.formatKey(shard, 2));
     List<List<Field>> earlierFields =
         commits.listEarlierViews(metadata).stream().map(AdoptionCommits::listFields).toList();
     List<Field> fields =

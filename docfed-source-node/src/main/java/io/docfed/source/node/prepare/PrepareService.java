@@ -189,9 +189,7 @@ public final class PrepareService implements Runnable, AutoCloseable {
     state.checkReady();
     ByteReader input = new ByteReader(call.getPayload());
     input.readVarLong();
-    long lastCommit = input.readVarLong();
-    state.getVisibility().checkAmendable(lastCommit);
-    return lastCommit;
+    return input.readVarLong();
   }
 
   private void enqueueUploaded(Request request) {
@@ -470,7 +468,7 @@ public final class PrepareService implements Runnable, AutoCloseable {
             "a row of document %s is outside the view of source %s".formatted(change.id(), source));
       }
     }
-    state.getVisibility().checkChange(change);
+
     return change;
   }
 }

@@ -14,7 +14,6 @@ import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
-import org.jspecify.annotations.Nullable;
 
 /** Refuses, with SOURCE_ERROR, a subquery that the source's view and capabilities do not allow. */
 public final class CapabilityCheck {
@@ -49,18 +48,6 @@ public final class CapabilityCheck {
       case Subquery.Bounds(Selection selection) -> checkSelection(selection);
       case Subquery.Statistics(int sampleSize) ->
           checkLimit("sampled rows", sampleSize, MAX_SAMPLE_SIZE);
-    }
-  }
-
-  /** Also accepts a subquery that {@code alternative} allows. */
-  void checkSubquery(Subquery<?> subquery, @Nullable CapabilityCheck alternative) {
-    try {
-      checkSubquery(subquery);
-    } catch (DocfedException e) {
-      if (alternative == null) {
-        throw e;
-      }
-      alternative.checkSubquery(subquery);
     }
   }
 

@@ -12,14 +12,13 @@ import io.docfed.model.subquery.Column;
 import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
-import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.QueryId;
 import io.docfed.rpc.ServerCall;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.node.apply.PendingCommits;
 import io.docfed.source.node.apply.PendingCommits.RetainedChanges;
-import io.docfed.source.node.definition.Visibility;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
@@ -29,7 +28,6 @@ import io.docfed.source.version.PendingChanges;
 import io.docfed.source.wire.IdConflict;
 import io.docfed.source.wire.SubqueryCodec;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +35,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,8 +44,6 @@ import org.slf4j.LoggerFactory;
 public final class SubqueryService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SubqueryService.class);
   private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final Duration ATTACHMENT_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration ATTACHMENT_POLL_INTERVAL = Duration.ofMillis(20);
 
   /**
    * Delays every response, to measure distant or slow sources on one machine. Its value is the
@@ -138,34 +133,15 @@ public final class SubqueryService implements AutoCloseable {
       ServerCall call, boolean includesHiddenRows, boolean reportsConflicts) {
     ByteReader input = new ByteReader(call.getPayload());
     RequestHeader header = RequestHeader.read(input, includesHiddenRows, reportsConflicts);
-    Visibility visibility = state.getVisibility();
-    Subquery<?> subquery = SubqueryCodec.readRequest(schema, source, input);
-    if (visibility.hidesRows(header.lastCommit())) {
-      Thread.startVirtualThread(() -> call.runHandler(_ -> respondWithoutRows(call, subquery)));
+
+    Subquery<?> subquery = SubqueryCodec.read(schema, input);
+    if (state.hidesRows(header.snapshot()) && !(subquery instanceof Subquery.Statistics)) {
+      call.respond(SubqueryCodec.encodeResult(createEmptyResult(subquery)));
       return;
     }
     state.checkReadable(header.lastCommit());
-    visibility.checkReadable(subquery);
-    if (!(subquery instanceof Subquery.Statistics)) {}
 
     scheduleSubquery(call, header, subquery, state.getIdConflicts());
-  }
-
-  /**
-   * Answers at a snapshot from before the shard's attachment. The attachment follows the stop of
-   * the last outdated mediator, so a short wait for it keeps the other mediators available.
-   */
-  private void respondWithoutRows(ServerCall call, Subquery<?> subquery) {
-    Deadline wait =
-        Deadline.after(
-            Duration.ofNanos(
-                Math.min(
-                    ATTACHMENT_TIMEOUT.toNanos(), call.getDeadline().getRemainingNanos() / 4)));
-    while (state.getVisibility().isAttachmentPending() && !wait.isExpired()) {
-      LockSupport.parkNanos(ATTACHMENT_POLL_INTERVAL.toNanos());
-    }
-    state.getVisibility().checkAttached();
-    call.respond(SubqueryCodec.encodeResult(createEmptyResult(subquery)));
   }
 
   /** Two partitions that compare their ids before they become ready must answer each other. */
@@ -174,14 +150,18 @@ public final class SubqueryService implements AutoCloseable {
     scheduleSubquery(
         call,
         RequestHeader.read(input, false, false),
-        SubqueryCodec.readRequest(schema, source, input),
+        SubqueryCodec.read(schema, input),
         IdConflicts.NONE);
   }
 
   private void scheduleSubquery(
       ServerCall call, RequestHeader header, Subquery<?> subquery, IdConflicts conflicts) {
-    (header.includesHiddenRows() ? limitCheck : capabilityCheck)
-        .checkSubquery(subquery, state.findEarlierCapabilities());
+    // A query of an earlier version was planned with that version's capabilities.
+    boolean isEarlier =
+        call.getDefinitionVersion() != DefinitionBinding.UNBOUND_VERSION
+            && call.getDefinitionVersion() < state.getHistory().version();
+    (header.includesHiddenRows() || isEarlier ? limitCheck : capabilityCheck)
+        .checkSubquery(subquery);
     Request request =
         new Request(
             call,
@@ -219,15 +199,7 @@ public final class SubqueryService implements AutoCloseable {
       case Subquery.Count _ -> 0L;
       case Subquery.Bounds _ -> emptyRange;
       case Subquery.Statistics _ ->
-          new StatisticsResult(
-              0,
-              emptyRange,
-              source.views().stream()
-                  .map(
-                      view ->
-                          new StatisticsResult.FragmentSample(
-                              view.fragment().index(), 0, List.of()))
-                  .toList());
+          throw new IllegalArgumentException("statistics have no snapshot");
     };
   }
 

@@ -1,88 +1,93 @@
 package io.docfed.source.node.rebaseline;
 
-import com.google.common.primitives.Longs;
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.DefinitionPrecondition;
+import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.ClusterFiles;
+import io.docfed.definition.DefinitionLog;
+import io.docfed.definition.plan.DefinitionPlan;
+import io.docfed.definition.plan.DefinitionPlanner;
 import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
-import io.docfed.source.client.DefinitionRegistry;
-import io.docfed.source.client.ViewRegistry;
+import io.docfed.model.config.ConfigException;
+import io.docfed.model.config.FederationLoader;
+import io.docfed.rpc.Topology;
 import io.docfed.source.node.baseline.MappingChange;
-import io.docfed.source.node.definition.DefinitionFile;
+import io.docfed.source.node.migration.SourceRecords;
 import io.docfed.source.wire.SourceDefinition;
-import io.docfed.source.wire.SourceViews;
-import java.io.IOException;
-import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.time.Instant;
+import java.util.Set;
 
 /**
- * Records a mapping that may change a managed source's values. From then on, no shard of the source
- * answers before it has a new baseline.
+ * Activates a mapping that may change a managed source's values. From then on, no shard of the
+ * source answers before it has a new baseline.
+ *
+ * @param files this machine's, which may differ from the active definition in the source's options
  */
-public record MappingReplacement(Federation federation, Source source, CommitLog log) {
-  /** Precedes a source's name. The value is the fence of its last replaced mapping. */
-  private static final String KEY_PREFIX = "replaced-mapping/";
-
-  /** Returns the commit after which each shard of the source needs a baseline, or 0. */
-  public static long findFence(Source source, Map<String, byte[]> metadata) {
-    byte[] number = metadata.get(KEY_PREFIX + source.name());
-    return number == null ? 0 : Longs.fromByteArray(number);
-  }
+record MappingReplacement(ClusterFiles files, Source source, CommitLog log) {
+  /** The steps that change the source's options, and that require its baselines. */
+  private static final int STEP_COUNT = 2;
 
   /** A baseline's checksum must cover the views that are in effect. */
   void checkOnlyMappingDiffers(Deadline deadline) {
-    Map<String, byte[]> metadata = log.readMetadata(deadline);
-    DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(source, metadata);
-    if (entry != null) {
-      entry.definition().checkFits(federation);
-    }
-    SourceViews registered = ViewRegistry.findViews(federation.getSchema(), source, metadata);
-    if (!ViewRegistry.areViewsKnown(federation, source, metadata)
-        || (registered != null && !registered.coversViews(SourceViews.of(source)))) {
-      throw new DocfedException(
-          ErrorCode.INVALID_REQUEST,
-          "the federation file gives source %s another view than the one in effect; rebaseline it with that one, and edit the view afterwards"
-              .formatted(source));
+    ClusterDefinition active = readActive(deadline);
+    Source inEffect = active.createFederation().findSource(source.name());
+    if (inEffect == null
+        || !inEffect.withDatabaseOptions(source.store().options()).hasSameDefinition(source)
+        || (differsFrom(active) && createPlan(active).steps().size() != STEP_COUNT)) {
+      throw new ConfigException(
+          ("the federation file differs from version %d of the cluster definition in more than the mapping of %s;"
+                  + " rebaseline it with the file that `docfed cluster versions --show %d` prints, and apply other edits afterwards")
+              .formatted(active.version(), source, active.version()));
     }
   }
 
   boolean isPending(Deadline deadline) {
-    return differsFrom(DefinitionRegistry.findEntry(source, log.readMetadata(deadline)));
+    return differsFrom(readActive(deadline));
   }
 
-  /** Does nothing if the source's mapping is the recorded one. */
-  void record(DefinitionFile file, Deadline deadline) throws IOException {
-    while (true) {
-      Map<String, byte[]> metadata = log.readMetadata(deadline);
-      DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(source, metadata);
-      if (entry == null) {
-        return;
-      }
-      if (!differsFrom(entry)) {
-        file.write(entry);
-        return;
-      }
-      // The fence keeps the amendments that the earlier mapping accepted from committing.
-      byte[] fence = Longs.toByteArray(log.commitFence(deadline));
-      SourceDefinition replaced =
-          entry.definition().withOptions(getDefinition().getMappingOptions());
-      DefinitionRegistry.replaceEntry(
-          log,
-          metadata,
-          entry.createSuccessor(replaced, true, true),
-          Map.of(KEY_PREFIX + source.name(), Optional.of(fence)),
-          deadline);
+  /** Does nothing if the source's mapping is the active one. */
+  void activate(Deadline deadline) {
+    for (ClusterDefinition active = readActive(deadline);
+        differsFrom(active);
+        active = readActive(deadline)) {
+      checkOnlyMappingDiffers(deadline);
+      ClusterDefinition proposed = createPlan(active).proposed();
+      var _ =
+          log.commitDefinition(
+              proposed.version(), proposed.encode(), DefinitionPrecondition.NONE, deadline);
     }
   }
 
-  private boolean differsFrom(DefinitionRegistry.@Nullable Entry entry) {
-    return entry != null && MappingChange.exists(entry.definition(), getDefinition());
+  private ClusterDefinition readActive(Deadline deadline) {
+    return new DefinitionLog(log).readOrInitialize(files, SourceRecords::checkFits, deadline);
   }
 
-  private SourceDefinition getDefinition() {
-    return SourceDefinition.of(federation.getSchema(), source);
+  private DefinitionPlan createPlan(ClusterDefinition active) {
+    DefinitionPlanner planner = new DefinitionPlanner(active, _ -> true);
+    String text = planner.continueLayout(ClusterDefinition.FILE_NAME, files.federationText());
+    Federation federation =
+        FederationLoader.applyPlacement(
+            FederationLoader.parse(text),
+            declared ->
+                declared.withPlacement(
+                    active.rangesBySource().getOrDefault(declared.name(), declared.ranges()),
+                    declared.replicaCount()));
+    return planner.createPlan(
+        ClusterDefinition.FILE_NAME,
+        new ClusterFiles(text, federation, new Topology(active.nodes())),
+        Set.of(source.name()),
+        Instant.now());
+  }
+
+  private boolean differsFrom(ClusterDefinition active) {
+    Federation federation = active.createFederation();
+    return MappingChange.exists(
+        SourceDefinition.of(
+            federation.getSchema(), requireNonNull(federation.findSource(source.name()))),
+        SourceDefinition.of(files.federation().getSchema(), source));
   }
 }

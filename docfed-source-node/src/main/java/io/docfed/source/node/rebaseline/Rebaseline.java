@@ -3,6 +3,7 @@ package io.docfed.source.node.rebaseline;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.definition.ClusterFiles;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -11,11 +12,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Schema;
-import io.docfed.source.client.ViewRegistry;
-import io.docfed.source.node.baseline.Adoption;
-import io.docfed.source.node.baseline.RowAttachment;
 import io.docfed.source.node.baseline.ValueChecksum;
-import io.docfed.source.node.definition.DefinitionFile;
 import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.migration.UpgradeRecord;
 import io.docfed.source.node.storage.ShardData;
@@ -25,7 +22,6 @@ import io.docfed.source.store.StoreProvider;
 import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -68,20 +64,20 @@ public final class Rebaseline {
    *
    * @param directory the data directory of the node whose database is accepted
    */
-  public Rebaseline(Federation federation, Shard shard, Path directory, CommitLog log) {
+  public Rebaseline(ClusterFiles files, Shard shard, Path directory, CommitLog log) {
     if (!StoredMapping.hasManagedDatabase(shard)) {
       throw new DocfedException(
           ErrorCode.INVALID_REQUEST,
           "source %s is not a managed external database, so it has no baseline"
               .formatted(shard.source()));
     }
-    this.federation = federation;
+    federation = files.federation();
     this.shard = shard;
     this.directory = directory;
     this.log = log;
     schema = federation.getSchema();
     provider = StoreProvider.forSource(shard.source());
-    mapping = new MappingReplacement(federation, shard.source(), log);
+    mapping = new MappingReplacement(files, shard.source(), log);
     mapping.checkOnlyMappingDiffers(deadline);
   }
 
@@ -126,19 +122,11 @@ public final class Rebaseline {
       RebaselineReport report =
           new LogComparison(federation, shard, log, store, lostCommit, requestSink).createReport();
       decision.accept(report);
-      mapping.record(new DefinitionFile(directory), deadline);
-      Map<String, byte[]> metadata = log.readMetadata(deadline);
-      storage.recordMapping(metadata);
+      mapping.activate(deadline);
+      storage.recordMapping();
       store.sync();
-      List<String> initialNames =
-          ViewRegistry.resolveInitialSources(log, federation, metadata, deadline);
-      if (report.lastCommit() == 0 && RowAttachment.isNeeded(shard.source(), initialNames)) {
-        // A commit would make the rows visible before their ids have been checked.
-        Adoption.replaceInitialRows(storage, log, deadline);
-      } else {
-        commitBaseline(store, report);
-        UpgradeRecord.markRecorded(shard, log, deadline);
-      }
+      commitBaseline(store, report);
+      UpgradeRecord.markRecorded(shard, log, deadline);
     }
   }
 

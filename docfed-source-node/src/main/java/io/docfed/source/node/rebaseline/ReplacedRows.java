@@ -8,13 +8,14 @@ import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.client.VersionFloor;
-import io.docfed.source.client.ViewRegistry;
 import io.docfed.source.node.apply.ShardCommits;
 import io.docfed.source.node.baseline.AdoptedVersions;
 import io.docfed.source.node.baseline.Adoption;
 import io.docfed.source.node.baseline.ValueChecksum;
 import io.docfed.source.node.definition.StoredMapping;
+import io.docfed.source.node.lifecycle.ReplicaContext;
 import io.docfed.source.node.migration.ForcedAdoptions;
+import io.docfed.source.node.migration.SourceRecords;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.Store;
@@ -41,6 +42,7 @@ public final class ReplacedRows {
   private final ShardStorage storage;
   private final AdoptedVersions versions;
   private final Deadline lifetime;
+  private final long rebaselineSnapshot;
 
   /** The log has been searched from searchStart to searchEnd, with lastBaseline as the result. */
   private long searchStart = Long.MAX_VALUE;
@@ -49,12 +51,12 @@ public final class ReplacedRows {
   private Commit.@Nullable Baseline lastBaseline;
   private @Nullable Mismatch mismatch;
 
-  public ReplacedRows(
-      CommitLog log, ShardStorage storage, AdoptedVersions versions, Deadline lifetime) {
-    this.log = log;
-    this.storage = storage;
+  public ReplacedRows(ReplicaContext context, AdoptedVersions versions) {
+    log = context.log();
+    storage = context.storage();
     this.versions = versions;
-    this.lifetime = lifetime;
+    lifetime = context.lifetime();
+    rebaselineSnapshot = context.state().getHistory().rebaselineSnapshot();
     shard = storage.getShard();
   }
 
@@ -119,16 +121,13 @@ public final class ReplacedRows {
       return 0;
     }
     Map<String, byte[]> metadata = log.readMetadata(lifetime);
-    long fence =
-        Math.max(
-            MappingReplacement.findFence(shard.source(), metadata),
-            ForcedAdoptions.findLastFence(shard, metadata));
+    long fence = Math.max(rebaselineSnapshot, ForcedAdoptions.findLastFence(shard, metadata));
     return appliedCommit < fence && !wasUnattached(fence, lastCommit, metadata) ? fence : 0;
   }
 
-  /** No query has seen the rows of a shard before its attachment. */
+  /** No query has seen the rows of a shard before an earlier release attached it. */
   private boolean wasUnattached(long fence, long lastCommit, Map<String, byte[]> metadata) {
-    if (ViewRegistry.listInitialSources(metadata).contains(shard.source().name())) {
+    if (!SourceRecords.wasAdded(shard.source(), metadata) || fence == rebaselineSnapshot) {
       return false;
     }
     Commit first =
@@ -175,7 +174,7 @@ public final class ReplacedRows {
   private void advanceTo(ShardData data, Commit.Baseline baseline) {
     long forcedFence = ForcedAdoptions.findFence(shard, baseline);
     long version = forcedFence != 0 ? forcedFence : baseline.getNumber();
-    storage.recordMapping(log.readMetadata(lifetime));
+    storage.recordMapping();
     expireSnapshots(data, baseline.getNumber(), version);
     versions.raiseVersions(data, version, lifetime);
     data.versions.apply(

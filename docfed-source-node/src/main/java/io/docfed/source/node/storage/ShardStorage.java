@@ -10,7 +10,6 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.ResponseStream;
-import io.docfed.source.client.DefinitionRegistry;
 import io.docfed.source.mapping.Remapping;
 import io.docfed.source.node.baseline.Adoption;
 import io.docfed.source.node.definition.StoredMapping;
@@ -65,6 +64,14 @@ public final class ShardStorage implements AutoCloseable {
     transferDirectory = directory.resolve("transfer");
   }
 
+  /** Opens a shard's external database as that of a read-only source, which changes nothing. */
+  public static ShardStorage openReadOnly(Schema schema, Shard shard, Path directory) {
+    Shard readOnly = StoreProvider.forSource(shard.source()).toReadOnlyShard(shard);
+    ShardStorage storage = new ShardStorage(schema, readOnly, directory);
+    storage.data = ShardData.open(schema, readOnly, storage.storeDirectory, Remapping.NONE);
+    return storage;
+  }
+
   public Schema getSchema() {
     return schema;
   }
@@ -113,15 +120,9 @@ public final class ShardStorage implements AutoCloseable {
     this.openCheck = openCheck;
   }
 
-  /** Writes the {@link StoredMapping}, given the commit log's current metadata. */
-  public void recordMapping(Map<String, byte[]> metadata) {
-
-    DefinitionRegistry.Entry entry = DefinitionRegistry.findEntry(shard.source(), metadata);
-    // Until a managed definition is recorded, the operator can correct the mapping.
-    if (entry != null && !entry.definition().source().readOnly()) {
-
-      run(current -> StoredMapping.write(current, schema, shard));
-    }
+  /** Writes the {@link StoredMapping}. */
+  public void recordMapping() {
+    run(current -> StoredMapping.write(current, schema, shard));
   }
 
   /** Opens the store, after closing it if it is open. */

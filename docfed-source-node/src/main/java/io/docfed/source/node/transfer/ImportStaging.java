@@ -13,7 +13,6 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.Schema;
-import io.docfed.source.client.RangeRegistry;
 import io.docfed.source.client.ResumableImports;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.node.prepare.Reservations;
@@ -190,15 +189,11 @@ public final class ImportStaging {
    * Stages a generated import on several threads, and returns its digest. A complete attempt is
    * kept, so that concurrent requests do not discard each other's work. Any other is replaced.
    *
-   * @param metadata the commit log's, which may have a range that was added since the node started
    * @param progress receives the document count so far, from any thread, and stops the work by
    *     throwing
    */
   public ImportDigest generate(
-      String importId,
-      GeneratedImport generatedImport,
-      Map<String, byte[]> metadata,
-      LongConsumer progress) {
+      String importId, GeneratedImport generatedImport, LongConsumer progress) {
     synchronized (generationLock) {
       UnfinishedImport staged = unfinished.get(importId);
       ImportDigest digest = staged == null ? finished.get(importId) : staged.generatedDigest;
@@ -206,8 +201,7 @@ public final class ImportStaging {
         return digest;
       }
       discard(importId);
-      return runGenerator(
-          importId, generatedImport, RangeRegistry.getWritableIds(shard, metadata), progress);
+      return runGenerator(importId, generatedImport, shard.getIdRange(), progress);
     }
   }
 

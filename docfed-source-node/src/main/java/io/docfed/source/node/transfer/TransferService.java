@@ -44,7 +44,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -139,7 +138,6 @@ public final class TransferService implements AutoCloseable {
     ByteReader input = new ByteReader(call.getPayload());
     String importId = input.readString();
     GeneratedImport generatedImport = GeneratedImport.decode(input.readByteArray());
-    Map<String, byte[]> metadata = log.readMetadata(call.getDeadline());
     LongConsumer progress =
         documentCount -> {
           storage.checkFreeSpace();
@@ -147,9 +145,7 @@ public final class TransferService implements AutoCloseable {
         };
     sendItem(
         call,
-        storage
-            .call(data -> data.imports.generate(importId, generatedImport, metadata, progress))
-            .encode());
+        storage.call(data -> data.imports.generate(importId, generatedImport, progress)).encode());
   }
 
   /**
@@ -157,7 +153,7 @@ public final class TransferService implements AutoCloseable {
    * may count as a holder of this import only once it has applied all earlier ones.
    */
   private void finishImport(ServerCall call) {
-    state.getVisibility().checkImportable();
+
     state.awaitCommit(
         log.readSnapshot(call.getDeadline()).getLastCommit(shard), call.getDeadline());
     ByteReader input = new ByteReader(call.getPayload());

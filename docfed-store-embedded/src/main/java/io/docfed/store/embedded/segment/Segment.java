@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -179,8 +180,7 @@ public final class Segment {
   }
 
   private Stream<Table> streamTables() {
-    return layout.tables().stream()
-        .map(table -> Objects.requireNonNull(findTable(table.fragmentIndex())));
+    return Arrays.stream(data.tables()).filter(Objects::nonNull);
   }
 
   /** Returns false if the last reference has been released. */

@@ -1,5 +1,8 @@
 package io.docfed.store.embedded.segment;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +31,15 @@ record SegmentData(
             layout.importPositions().max() + importPosition);
     @Nullable Table[] tables = new Table[schema.fragmentIndexCount()];
     for (SegmentLayout.TableLayout table : layout.tables()) {
-      tables[table.fragmentIndex()] =
-          new Table(
-              schema.getFragment(table.fragmentIndex()), table, count, importPosition, sections);
+      Fragment fragment = schema.findFragment(table.fragmentIndex());
+      checkArgument(
+          fragment != null || schema.isDropped(table.fragmentIndex()),
+          "%s has no fragment %s",
+          schema.name(),
+          table.fragmentIndex());
+      // The sections of a dropped collection still determine the offsets of the later ones.
+      Table allocated = new Table(fragment, table, count, importPosition, sections);
+      tables[table.fragmentIndex()] = fragment == null ? null : allocated;
     }
     return new SegmentData(
         sections.getMemory(), sections.getByteCount(), ids, importPositions, tables);

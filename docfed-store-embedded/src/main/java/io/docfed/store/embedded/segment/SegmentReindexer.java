@@ -3,6 +3,7 @@ package io.docfed.store.embedded.segment;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.FieldFilter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,8 +33,9 @@ public final class SegmentReindexer {
         && layout.tables().stream()
             .allMatch(
                 table ->
-                    getView(table).fields().stream()
-                        .allMatch(field -> hasCompatibleColumn(table, field)));
+                    !hasDroppedPart(table)
+                        && getView(table).fields().stream()
+                            .allMatch(field -> hasCompatibleColumn(table, field)));
   }
 
   /** Must run within {@link ReadValidator#runRead}. */
@@ -65,6 +67,14 @@ public final class SegmentReindexer {
           }
           copyBytes(sourceOffset, segment.getData().byteCount(), data.memory(), targetOffset);
         });
+  }
+
+  /** Only a merge discards such values. */
+  private boolean hasDroppedPart(SegmentLayout.TableLayout table) {
+    Fragment fragment = schema.schema().findFragment(table.fragmentIndex());
+    return fragment == null
+        || table.columns().stream()
+            .anyMatch(column -> fragment.findField(column.fieldIndex()) == null);
   }
 
   private boolean hasCompatibleColumn(SegmentLayout.TableLayout table, Field field) {

@@ -59,14 +59,26 @@ public record StoreSchema(Schema schema, Source source) {
     List<Field> fields = getViews().stream().flatMap(view -> view.fields().stream()).toList();
     Capabilities capabilities = source.capabilities();
     return "rules=%s filters=%s bindings=%s indexes=%s zones=%s sums=%s"
-        .formatted(
-            derivesIndexes() ? IndexPlanner.PLANNER_VERSION : "none",
-            Arrays.stream(FieldFilter.Operator.values()).map(this::listFields).toList(),
-            capabilities.scan()
-                ? "none"
-                : fields.stream().filter(capabilities.bindingFields()::contains).toList(),
-            getViews().stream().map(this::getCompositeIndexes).toList(),
-            fields.stream().filter(this::needsZoneMap).toList(),
-            fields.stream().filter(this::needsStoredSum).toList());
+            .formatted(
+                derivesIndexes() ? IndexPlanner.PLANNER_VERSION : "none",
+                Arrays.stream(FieldFilter.Operator.values()).map(this::listFields).toList(),
+                capabilities.scan()
+                    ? "none"
+                    : fields.stream().filter(capabilities.bindingFields()::contains).toList(),
+                getViews().stream().map(this::getCompositeIndexes).toList(),
+                fields.stream().filter(this::needsZoneMap).toList(),
+                fields.stream().filter(this::needsStoredSum).toList())
+        + describeDroppedParts();
+  }
+
+  /** Makes the segments outdated that may hold the values of a dropped part. */
+  private String describeDroppedParts() {
+    int fieldCount =
+        schema.fragments().stream()
+            .mapToInt(fragment -> fragment.rowWidth() - fragment.fields().size())
+            .sum();
+    return schema.hasDroppedParts()
+        ? " dropped=" + (schema.fragmentIndexCount() - schema.fragments().size()) + "," + fieldCount
+        : "";
   }
 }

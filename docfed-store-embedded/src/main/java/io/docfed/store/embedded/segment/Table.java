@@ -2,6 +2,7 @@ package io.docfed.store.embedded.segment;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
@@ -26,7 +27,7 @@ public final class Table {
    */
   static final int MAX_SEARCHED_ORDINAL_DELTA = 24;
 
-  private final Fragment fragment;
+  private final boolean isHeader;
   private final int rowCount;
   private final int documentCount;
   private final boolean oneRowPerDocument;
@@ -44,15 +45,20 @@ public final class Table {
   private @Nullable RankedBitmap firstRowBitmap;
 
   /**
+   * @param fragment null for a dropped collection
    * @param importPosition becomes the header's {@code _version} if that is 0 in every row
    */
   Table(
-      Fragment fragment,
+      @Nullable Fragment fragment,
       SegmentLayout.TableLayout layout,
       int documentCount,
       long importPosition,
       SectionAllocator sections) {
-    this.fragment = fragment;
+    isHeader = layout.fragmentIndex() == Schema.HEADER_INDEX;
+    int rowWidth =
+        fragment != null
+            ? fragment.rowWidth()
+            : layout.columns().stream().mapToInt(column -> column.fieldIndex() + 1).max().orElse(0);
     this.documentCount = documentCount;
     rowCount = layout.rowCount();
     oneRowPerDocument = layout.oneRowPerDocument();
@@ -63,9 +69,8 @@ public final class Table {
 
     SectionAllocator sizeOnlyAllocator = SectionAllocator.createSizeOnly();
     RowAllocator measured = new RowAllocator(sizeOnlyAllocator, 0, 0);
-    allocateRow(
-        fragment, layout, 0, measured, sizeOnlyAllocator, new StoredColumn[fragment.rowWidth()]);
-    columns = new StoredColumn[fragment.rowWidth()];
+    allocateRow(fragment, layout, 0, measured, sizeOnlyAllocator, new StoredColumn[rowWidth]);
+    columns = new StoredColumn[rowWidth];
     Arrays.fill(columns, DictionaryColumn.createAllNull(sections.getMemory()));
     RowAllocator rows = new RowAllocator(sections, rowCount, measured.getByteCount());
     rowSection = rows.getSection();
@@ -85,12 +90,17 @@ public final class Table {
       sums[sum.fieldIndex()] =
           sections.allocateArray(documentCount, sum.bounds().min(), sum.bounds().max());
     }
+    for (int index = 0; fragment != null && index < rowWidth; index++) {
+      if (fragment.findField(index) == null) {
+        columns[index] = DictionaryColumn.createAllNull(sections.getMemory());
+      }
+    }
   }
 
   /** Fills columns, and returns the field of the ordinal deltas. */
   @CanIgnoreReturnValue
   private static BitField allocateRow(
-      Fragment fragment,
+      @Nullable Fragment fragment,
       SegmentLayout.TableLayout layout,
       long importPosition,
       RowAllocator rows,
@@ -98,7 +108,11 @@ public final class Table {
       StoredColumn[] columns) {
     BitField ordinalDeltas = rows.allocateCode(layout.maxOrdinalDelta());
     for (SegmentLayout.ColumnLayout column : layout.columns()) {
-      Field field = fragment.fields().get(column.fieldIndex());
+      Field field = fragment == null ? null : fragment.findField(column.fieldIndex());
+      if (field == null) {
+        // The column of a dropped field is only allocated.
+        field = new Field(layout.fragmentIndex(), column.fieldIndex(), "", DataType.BIGINT, true);
+      }
       columns[field.index()] =
           switch (column) {
             case SegmentLayout.Numbers numbers ->
@@ -215,7 +229,7 @@ public final class Table {
     int high = to;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int comparison = fragment.isHeader() ? 0 : Values.compare(columns[0].get(middle), key);
+      int comparison = isHeader ? 0 : Values.compare(columns[0].get(middle), key);
       if (comparison == 0) {
         return middle;
       }

@@ -57,7 +57,7 @@ final class CapturedTable {
     fields = table.listColumns().stream().map(MappedColumn::getMapping).toList();
     decoders =
         fields.stream().map(field -> new ColumnDecoder(field, getColumn(field.getName()))).toList();
-    constants = new Object[table.getMapping().getFragment().fields().size()];
+    constants = new Object[table.getMapping().getFragment().rowWidth()];
     for (FieldMapping field : table.getMapping().fields()) {
       constants[field.getField().index()] = field.getConstant();
     }

@@ -1,6 +1,7 @@
 package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.store.postgresql.LocalPostgres;
@@ -20,88 +21,92 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Going back to the earlier federation file after some nodes have acted on an edit. */
-class WithdrawnEditTest {
+/** Changes of a managed database's mapping that are aborted, or followed by their reversal. */
+class MappingEditTest {
   private static final String FIRST = "north-s0-r0";
   private static final String SECOND = "north-s1-r0";
-  private static final String MEDIATOR = "mediator-1";
+
   private static final String MAPPING = "/sources/north/store/options/mapping";
 
   @AutoClose private final PostgresServer fixture = PostgresServer.start();
   private final LocalPostgres server = fixture.getServer();
   private final ObjectNode original = RegionDatabases.createDatabases(server);
 
-  WithdrawnEditTest() throws Exception {
+  MappingEditTest() throws Exception {
     original.withObject("/sources").remove("south");
   }
 
   @Test
-  void keepsAmendmentsThatAPendingMappingHasWritten() throws Exception {
+  void refusesTheEarlierMappingOnceAnAmendmentHasOutdatedItsColumn() throws Exception {
     ObjectNode edited = createRemappingEdit();
     try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
-      federation.restartNodes(edited, FIRST);
-      federation.restartNodes(original, FIRST);
+      federation.applyDefinition(edited);
+      federation.applyDefinition(original);
       assertThat(queryReferences(federation)).containsExactly("1", "2", "3", "4");
 
-      federation.restartNodes(edited, FIRST);
-      amendFirstReference(federation);
+      federation.applyDefinition(edited);
+      commitAmendment(federation, 1, "{'set': {'reference': 'new'}}");
+      assertThatThrownBy(() -> federation.applyDefinition(original))
+          .hasMessageContaining("changes the rows of orders");
 
-      federation.startNode(FIRST, original);
-      waitForStatus(federation, 0, "the mapping of an unfinished edit");
-      federation.restartNodes(edited, FIRST);
-      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
-
-      // The database has the pending mapping if the directory is lost.
+      // Neither the node's own file nor its directory decides the mapping.
+      federation.stopNode(FIRST);
+      waitForStatus(federation, 0, "\"down\"");
       federation.revertNode(FIRST);
-      waitForStatus(federation, 0, "the mapping of an unfinished edit");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"DROP clerk", "DROP clerk, DROP code"})
-  void refusesTheEarlierMappingAfterTheOwnerDropsNewColumns(String drops) throws Exception {
-    ObjectNode edited = createRemappingEdit();
-    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
-      federation.restartNodes(edited, FIRST);
-      amendFirstReference(federation);
-      federation.eraseNode(FIRST);
-      server.execute("north", "ALTER TABLE orders " + drops);
-      federation.startNode(FIRST, original);
-      waitForStatus(federation, 0, "the mapping of an unfinished edit");
+      waitForStatus(federation, 0, "\"ready\"");
+      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
     }
   }
 
   @Test
-  void returnsFromAnEditThatFollowedARenameAndAppendedAField() throws Exception {
+  void shardsNeverWriteWithDifferentMappings() throws Exception {
+    server.execute("south", "ALTER TABLE orders ADD code text, ALTER reference DROP NOT NULL");
+    original.withObject("/fields").put("reference", "VARCHAR?");
+    var _ = createShardedEdit();
+    ObjectNode edited = original.deepCopy();
+    edited.withObject(MAPPING + "/orders/fields").put("reference", "code");
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
+      federation.restartNodes(edited, FIRST);
+      List<String> expected = createOrdersInBothShards(federation);
+
+      assertThatThrownBy(() -> federation.applyDefinition(edited))
+          .hasMessageContaining("changes the rows of orders");
+
+      federation.restartNodes(original, FIRST, SECOND);
+      assertThat(queryReferences(federation)).isEqualTo(expected);
+    }
+  }
+
+  /** Returns the references, each of which an amendment has set. */
+  private List<String> createOrdersInBothShards(LocalFederation federation) {
+    List<String> references = new ArrayList<>();
+    for (long id = 1;
+        !hasRows("north0", "TABLE orders") || !hasRows("north1", "TABLE orders");
+        id += 100_003) {
+      commitAmendment(federation, id, "{'create': {'region': 'N', 'reference': 'old'}}");
+      commitAmendment(federation, id, "{'set': {'reference': '" + id + "'}}");
+      references.add(Long.toString(id));
+      assertThat(queryReferences(federation)).isEqualTo(references);
+    }
+    return references;
+  }
+
+  @Test
+  void followsARenamedColumnAndItsReversal() throws Exception {
     ObjectNode edited = createRemappingEdit();
     edited.withObject(MAPPING + "/orders/fields").put("reference", "renamed");
     server.execute("north", "UPDATE orders SET clerk = 'c'");
     try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
       federation.stopNode(FIRST);
       server.execute("north", "ALTER TABLE orders RENAME reference TO renamed");
-      federation.restartNodes(edited, FIRST);
-      amendFirstReference(federation);
-
-      federation.stopNode(FIRST);
-      server.execute("north", "ALTER TABLE orders RENAME renamed TO reference");
-      federation.restartNodes(original, FIRST);
+      federation.startNode(FIRST, edited);
+      federation.applyDefinition(edited);
+      commitAmendment(federation, 1, "{'set': {'reference': 'new'}}");
       assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
-    }
-  }
 
-  @Test
-  void servesThePendingMappingAfterAnEmptiedNodeWasRefused() throws Exception {
-    ObjectNode edited = createRemappingEdit();
-    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
-      federation.restartNodes(edited, FIRST);
-      amendFirstReference(federation);
-      federation.eraseNode(FIRST);
-      federation.startNode(FIRST, original);
-      waitForStatus(federation, 0, "the mapping of an unfinished edit");
-      federation.restartNodes(edited, FIRST);
+      server.execute("north", "ALTER TABLE orders RENAME renamed TO reference");
+      federation.applyDefinition(original);
       assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
     }
   }
@@ -110,27 +115,29 @@ class WithdrawnEditTest {
   void comparesARestoredDatabaseWithTheMappingThatWroteIt() throws Exception {
     ObjectNode edited = createRemappingEdit();
     try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
-      federation.stopNode(FIRST);
-      server.execute("postgres", "CREATE DATABASE dump0 TEMPLATE north");
-      federation.restartNodes(edited, FIRST);
-      amendFirstReference(federation);
-      // The dump replays the amendment into the earlier column, which outdates its other one.
-      federation.restartNodes(withDatabases(original, "dump"), FIRST);
-      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
+      copyDatabase(federation, "equal0");
+      commitAmendment(federation, 1, "{'set': {'reference': 'new'}}");
+      var _ = queryReferences(federation);
+      copyDatabase(federation, "stale0");
+      server.execute("north", "SET docfed.writer = on; UPDATE orders SET code = reference");
+      federation.applyDefinition(edited);
 
-      federation.restartNodes(edited, FIRST, MEDIATOR);
-      Polling.waitUntil(
-          "the edit takes effect",
-          () -> sendAmendment(federation, 2, "{\"set\": {\"clerk\": \"c\"}}").status() == 200);
-      federation.startNode(FIRST, withDatabases(edited, "dump"));
+      federation.startNode(FIRST, withDatabases(edited, "stale"));
       waitForStatus(federation, 0, "restore a later one");
+
+      federation.restartNodes(withDatabases(edited, "equal"), FIRST);
+      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void rebaselineWithEitherMappingExportsTheAmendmentsOfEveryShard(boolean isWithdrawn)
-      throws Exception {
+  private void copyDatabase(LocalFederation federation, String name) throws Exception {
+    federation.stopNode(FIRST);
+    server.execute("postgres", "CREATE DATABASE " + name + " TEMPLATE north");
+    federation.restartNodes(original, FIRST);
+  }
+
+  @Test
+  void rebaselineWithAnotherMappingExportsTheAmendmentsOfEveryShard() throws Exception {
     server.execute(
         "south",
         "ALTER TABLE orders ADD code text DEFAULT 'unset', ALTER reference SET DEFAULT gen_random_uuid()");
@@ -138,29 +145,16 @@ class WithdrawnEditTest {
     ObjectNode edited = original.deepCopy();
     edited.withObject(MAPPING + "/orders/fields").put("reference", "code");
     try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
-      federation.restartNodes(edited, FIRST);
-      List<String> expected = new ArrayList<>();
-      for (long id = 1;
-          !hasRows("north0", "TABLE orders") || !hasRows("north1", "TABLE orders");
-          id += 100_003) {
-        commitAmendment(federation, id, "{'create': {'region': 'N', 'reference': 'old'}}");
-        commitAmendment(federation, id, "{'set': {'reference': '" + id + "'}}");
-        expected.add(Long.toString(id));
-        assertThat(queryReferences(federation)).isEqualTo(expected);
-      }
-
-      ObjectNode chosen = isWithdrawn ? original : edited;
-      federation.startNode(isWithdrawn ? FIRST : SECOND, chosen);
-      waitForStatus(federation, isWithdrawn ? 0 : 1, "docfed source rebaseline");
+      List<String> expected = createOrdersInBothShards(federation);
       federation.stopSource("north");
-      Rebaselines rebaselines = new Rebaselines(federation, chosen);
+      Rebaselines rebaselines = new Rebaselines(federation, edited);
+
       Rebaselines.Result first = rebaselines.acceptAndRestart(FIRST);
-      if (!isWithdrawn) {
-        federation.startNode(SECOND, chosen);
-        waitForStatus(federation, 1, "docfed source rebaseline");
-      }
+      federation.startNode(SECOND, edited);
+      waitForStatus(federation, 1, "docfed source rebaseline");
       rebaselines.acceptAndRestart(SECOND).sendRequests(federation.getClient(0));
       first.sendRequests(federation.getClient(0));
+
       assertThat(queryReferences(federation)).isEqualTo(expected);
     }
   }
@@ -193,7 +187,7 @@ class WithdrawnEditTest {
     sendAmendment(federation, id, body.replace('\'', '"')).requireSuccess();
   }
 
-  /** Maps reference to an equal column. The appended field keeps the edit pending. */
+  /** Maps reference to an equal column. Also appends a field. */
   private ObjectNode createRemappingEdit() throws Exception {
     server.execute(
         "north",
@@ -209,50 +203,22 @@ class WithdrawnEditTest {
     return edited;
   }
 
-  private static void amendFirstReference(LocalFederation federation) {
-    Polling.waitUntil(
-        "an outdated mediator amends",
-        () -> sendAmendment(federation, 1, "{\"set\": {\"reference\": \"new\"}}").status() == 200);
-    assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
-  }
-
   @Test
-  void forgetsTheChecksumsOfAWithdrawnEdit() throws Exception {
+  void recordsNoChecksumOfAnAbortedChange() throws Exception {
     ObjectNode edited = createShardedEdit();
     try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
       long documentId = createDocumentInFirstShard(federation);
       server.execute("north0", "INSERT INTO notes VALUES (" + documentId + ", 1)");
-      federation.restartNodes(edited, FIRST, SECOND);
-      waitForStatus(federation, 1, "after the restart of mediator-1");
-      try (Connection owner = server.connect("north1");
-          Statement statement = owner.createStatement()) {
-        statement.execute("BEGIN; LOCK notes");
-        String position = readFirstPosition();
-        federation.restartNode(MEDIATOR);
-        federation
-            .getClusterFile()
-            .waitUntilReady(federation.getClusterFile().getNodes("mediator"), () -> {});
-        Polling.waitUntil(
-            "the first shard applies its checksum", () -> !readFirstPosition().equals(position));
-        waitForRows("north1", "SELECT FROM pg_locks WHERE NOT granted");
-        federation.revertNode(FIRST);
-        waitForRows(
-            "north0",
-            "SELECT WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'notes'::regclass)");
-      }
-      // The second shard ends its scan now, and must not record the edit.
-      waitForStatus(federation, 1, "after the restart of " + FIRST);
+      server.execute("north1", "ALTER TABLE notes RENAME n TO other");
+      assertThatThrownBy(() -> federation.applyDefinition(edited)).hasMessageContaining(SECOND);
 
       federation.stopNode(FIRST);
       server.execute("postgres", "CREATE DATABASE stale0 TEMPLATE north0");
       server.execute("north0", "UPDATE notes SET n = 2");
-      federation.restartNodes(edited, FIRST);
-      Polling.waitUntil(
-          "the edit takes effect",
-          () ->
-              sendAmendment(federation, documentId, "{\"insert\": {\"notes\": [{\"n\": 3}]}}")
-                      .status()
-                  == 200);
+      server.execute("north1", "ALTER TABLE notes RENAME other TO n");
+      federation.restartNodes(original, FIRST);
+      federation.applyDefinition(edited);
+      commitAmendment(federation, documentId, "{'insert': {'notes': [{'n': 3}]}}");
 
       federation.eraseNode(FIRST);
       federation.startNode(FIRST, withDatabases(edited, "stale"));
@@ -295,17 +261,6 @@ class WithdrawnEditTest {
     }
   }
 
-  private String readFirstPosition() {
-    try (Connection connection = server.connect("north0");
-        Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery("SELECT position FROM docfed.state")) {
-      assertThat(rows.next()).isTrue();
-      return rows.getString(1);
-    } catch (SQLException | IOException e) {
-      throw new AssertionError(e);
-    }
-  }
-
   private boolean hasRows(String database, String sql) {
     try (Connection connection = server.connect(database);
         Statement statement = connection.createStatement();
@@ -314,10 +269,6 @@ class WithdrawnEditTest {
     } catch (SQLException | IOException e) {
       throw new AssertionError(e);
     }
-  }
-
-  private void waitForRows(String database, String sql) {
-    Polling.waitUntil(sql, () -> hasRows(database, sql));
   }
 
   private static ApiResponse sendAmendment(LocalFederation federation, long id, String body) {

@@ -1,0 +1,476 @@
+package io.docfed.source.node.definition;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.io.Closer;
+import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.ClusterFiles;
+import io.docfed.definition.NodeDefinition;
+import io.docfed.definition.Proposal;
+import io.docfed.definition.change.Vote;
+import io.docfed.definition.host.CallAdmission;
+import io.docfed.definition.host.DefinitionHost;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.config.ConfigException;
+import io.docfed.rpc.DefinitionBinding;
+import io.docfed.rpc.Routes;
+import io.docfed.rpc.ServerCall;
+import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
+import io.docfed.source.client.SourceNodeStatus;
+import io.docfed.source.client.StatusReason;
+import io.docfed.source.node.SourceNode;
+import io.docfed.source.node.lifecycle.NodeState;
+import io.docfed.source.wire.SourceMethods;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A source node's process. It runs one immutable {@link SourceNode} at a time, and replaces it when
+ * a version of the definition changes its shard. Calls wait meanwhile. It also votes on proposals,
+ * and runs a proposal that adds it.
+ */
+public final class SourceHost implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceHost.class);
+
+  /** How long calls wait for a reopened store to become ready. */
+  private static final Duration READY_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(1);
+
+  /** Starts what runs beside the node for one version, such as a live source's capture. */
+  public interface Companion {
+    Closeable start(NodeDefinition definition, Transport transport) throws IOException;
+  }
+
+  /** A node, the definition under which it has opened, and its clients' version. */
+  private record OpenNode(NodeDefinition definition, SourceNode node, DefinitionBinding binding) {}
+
+  private final DefinitionHost.Bootstrap bootstrap;
+  private final Path directory;
+  private final Companion companion;
+  private final DefinitionHost host;
+  private final ProposalMarker marker;
+  private volatile @Nullable NodeDefinition active;
+  private volatile @Nullable OpenNode runtime;
+  private volatile StatusReason closedReason =
+      StatusReason.Code.STARTING.withMessage("it has not reached the commit log yet");
+
+  /** The proposal that adds this node, once its database has passed. */
+  private volatile @Nullable NodeDefinition requestedProposal;
+
+  private @Nullable ShardValidation validation;
+  private volatile @Nullable NodeDefinition refusedDefinition;
+  private Deadline reopenTime = Deadline.afterMillis(0);
+  private @Nullable Closer companionResources;
+  private long servedVersion;
+
+  private SourceHost(DefinitionHost.Bootstrap bootstrap, Path directory, Companion companion) {
+    this.bootstrap = bootstrap;
+    this.directory = directory;
+    this.companion = companion;
+    marker = new ProposalMarker(directory);
+    host =
+        new DefinitionHost(
+            bootstrap,
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+            SourceMethods::isWrite);
+  }
+
+  /** Starts to listen. The node opens its store once it has read the definition. */
+  public static SourceHost start(
+      DefinitionHost.Bootstrap bootstrap, Path directory, Companion companion) throws IOException {
+    SourceHost source = new SourceHost(bootstrap, directory, companion);
+    try {
+      source.host.start(
+          new Routes()
+              .addInline(SourceMethods.STATUS, call -> call.respond(source.getStatus().encode()))
+              .addBlocking(Vote.METHOD, call -> source.vote(call).encode()),
+          source::switchTo);
+    } catch (IOException | RuntimeException e) {
+      source.close();
+      throw e;
+    }
+    return source;
+  }
+
+  public SourceNodeStatus getStatus() {
+    String refusal = active == null ? host.findRefusal() : null;
+    if (refusal != null) {
+      return SourceNodeStatus.createRecovering(
+          StatusReason.Code.DEFINITION_REFUSED.withMessage(refusal));
+    }
+    OpenNode current = runtime;
+    return current == null
+        ? SourceNodeStatus.createRecovering(closedReason)
+        : current.node().getStatus();
+  }
+
+  public boolean isReady() {
+    return getStatus().state() == SourceNodeStatus.State.READY;
+  }
+
+  /** Returns a future that completes once the node has stopped permanently. */
+  public CompletableFuture<IOException> getFailure() {
+    return host.getFailure();
+  }
+
+  private boolean switchTo(NodeDefinition definition) throws IOException {
+    active = definition;
+    if (definition.definition().findNode(bootstrap.nodeName()) == null) {
+      runProposal(definition.getVersion());
+      return runtime == null;
+    }
+    if (servedVersion != definition.getVersion()) {
+      activate(definition);
+    }
+    OpenNode current = runtime;
+    if (current == null) {
+      return false;
+    }
+    openGate(current, definition);
+    return current.node().acceptsWrites();
+  }
+
+  private void activate(NodeDefinition definition) throws IOException {
+    checkPlacement(definition);
+    OpenNode current = runtime;
+    if (current != null && !needsReopen(current, definition)) {
+      marker.keepFiles();
+      current.binding().advanceTo(definition.getVersion());
+    } else {
+      current = reopen(definition, definition.getVersion());
+      if (current == null) {
+        return;
+      }
+    }
+    servedVersion = definition.getVersion();
+    current.node().setFirstSnapshot(getFirstSnapshot(definition));
+    openGate(current, definition);
+    restartCompanion(definition);
+    LOG.info(
+        "Node {} runs version {} of the cluster definition", bootstrap.nodeName(), servedVersion);
+  }
+
+  /** The directory's identity was checked against the node's own file. */
+  private void checkPlacement(NodeDefinition definition) throws IOException {
+    Topology.Node own = bootstrap.getNode();
+    Topology.Node defined = definition.topology().getNode(own.name());
+    if (!defined.withAddressOf(own).equals(own)) {
+      throw new IOException(
+          "the cluster file gives node %s shard %d of %s, but the cluster definition shard %d of %s"
+              .formatted(
+                  own.name(),
+                  own.shardIndex(),
+                  own.source(),
+                  defined.shardIndex(),
+                  defined.source()));
+    }
+  }
+
+  private long getFirstSnapshot(NodeDefinition definition) {
+    return definition
+        .definition()
+        .history()
+        .firstSnapshotsBySource()
+        .getOrDefault(getShard(definition).source().name(), 0L);
+  }
+
+  private boolean needsReopen(OpenNode current, NodeDefinition next) {
+    NodeDefinition opened = current.definition();
+    Shard shard = getShard(next);
+    Source source = shard.source();
+    boolean comparesIds =
+        source.store().getProperties().hasExternalDatabase()
+            && (source.readOnly() || !current.node().isReady());
+    // The skipped versions may have added and dropped a part, which their commits have.
+    boolean mayMeetDroppedPart =
+        next.getVersion() > current.binding().getVersion() + 1
+            && next.federation().getSchema().hasDroppedParts();
+    return mayMeetDroppedPart
+        || !getShard(opened).source().hasSameDefinition(source)
+        || !listReplicas(opened, shard).equals(listReplicas(next, shard))
+        || !Objects.equals(findRebaseline(opened, source), findRebaseline(next, source))
+        || (comparesIds && !listPartitions(opened).equals(listPartitions(next)));
+  }
+
+  private static @Nullable Long findRebaseline(NodeDefinition definition, Source source) {
+    return definition.definition().history().rebaselineSnapshotsBySource().get(source.name());
+  }
+
+  /** Returns the other partitions' nodes, with the capabilities that an id check plans with. */
+  private List<Object> listPartitions(NodeDefinition definition) {
+    return definition.federation().listOtherPartitions(getShard(definition).source()).stream()
+        .<Object>map(
+            other ->
+                List.of(
+                    listReplicas(definition, other),
+                    other.source().mode(),
+                    other.source().capabilities().maxBoundIds()))
+        .toList();
+  }
+
+  private static List<Topology.Node> listReplicas(NodeDefinition definition, Shard shard) {
+    return definition.topology().getReplicas(shard.source().name(), shard.number());
+  }
+
+  private Shard getShard(NodeDefinition definition) {
+    return SourceNode.getShard(definition.federation(), bootstrap.getNode());
+  }
+
+  /**
+   * Replaces the node by one under {@code definition}, which is proposed if it follows
+   * activeVersion. Returns null if the store refuses it.
+   */
+  @SuppressWarnings("ReferenceEquality") // The host keeps one instance for each version.
+  private @Nullable OpenNode reopen(NodeDefinition definition, long activeVersion)
+      throws IOException {
+    if (definition == refusedDefinition && !reopenTime.isExpired()) {
+      return null;
+    }
+    Shard shard = getShard(definition);
+    SourceHistory history =
+        SourceHistory.read(host.getDefinitions(), definition, shard, host.getLifetime());
+    OpenNode previous = runtime;
+    boolean holdsCalls = previous != null;
+    closeNode(StatusReason.Code.STARTING.withMessage("it is opening its store"), holdsCalls);
+    if (definition.getVersion() == activeVersion) {
+      marker.resolve(host.getDefinitions(), host.getLifetime());
+    } else {
+      marker.prepareFor(definition.definition());
+    }
+
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    Transport transport = host.bindTransport(activeVersion, 0);
+    SourceNode node;
+    try {
+      node =
+          SourceNode.open(
+              new SourceNode.Placement(
+                  definition.federation(), definition.topology(), bootstrap.nodeName()),
+              history,
+              isAdded(definition, activeVersion)
+                  ? NodeState.PROPOSED
+                  : getFirstSnapshot(definition),
+              directory,
+              transport,
+              CommitLogs.connectAsFollower(
+                  definition.federation(), definition.topology(), transport));
+    } catch (DocfedException e) {
+      handleRefusal(definition, activeVersion, e, stopwatch.elapsed());
+      return null;
+    }
+    var _ = node.getFailure().thenAccept(host.getFailure()::complete);
+    OpenNode next = new OpenNode(definition, node, transport.getBinding());
+    runtime = next;
+    if (holdsCalls) {
+      Deadline.after(READY_TIMEOUT)
+          .pollUntil(
+              () ->
+                  node.isReady()
+                      || host.getLifetime().isCancelled()
+                      || transport.getBinding().isOutdated());
+    }
+    return next;
+  }
+
+  /** Returns whether no query has seen the shard yet. */
+  private boolean isAdded(NodeDefinition definition, long activeVersion) {
+    return definition.getVersion() != activeVersion
+        && requireNonNull(active).federation().findSource(getShard(definition).source().name())
+            == null;
+  }
+
+  /** A node that cannot open must stay up for the vote on a correction, unless none is in sight. */
+  private void handleRefusal(
+      NodeDefinition definition, long activeVersion, DocfedException refusal, Duration elapsed)
+      throws IOException {
+    ClusterFiles files = bootstrap.settings().files();
+    if (!(refusal instanceof ConfigException)
+        && servedVersion == 0
+        && definition.getVersion() == activeVersion
+        && files != null
+        && files.federationText().equals(definition.definition().federationText())) {
+      throw new IOException(refusal.getMessage(), refusal);
+    }
+    if (!closedReason.message().equals(refusal.getMessage())) {
+      LOG.warn("Node {} cannot open its store: {}", bootstrap.nodeName(), refusal.getMessage());
+    }
+    refusedDefinition = definition;
+    reopenTime = Deadline.after(REOPEN_INTERVAL.plus(elapsed.multipliedBy(4)));
+    closeNode(StatusReason.Code.DEFINITION_REFUSED.withMessage(refusal.getMessage()), false);
+  }
+
+  private void openGate(OpenNode current, NodeDefinition definition) {
+    host.getGate()
+        .open(
+            new CallAdmission(
+                current.binding().getVersion(),
+                definition.definition().history().oldestCompatibleVersion(),
+                current.node().acceptsWrites()
+                    ? CallAdmission.Phase.OPEN
+                    : CallAdmission.Phase.READS_ONLY),
+            current.node().getRoutes());
+  }
+
+  /** Runs the node under a proposal that adds it, for as long as that is announced. */
+  @SuppressWarnings("ReferenceEquality") // Each proposal has one instance.
+  private void runProposal(long activeVersion) throws IOException {
+    NodeDefinition requested = requestedProposal;
+    Proposal announced =
+        requested == null
+            ? null
+            : host.getDefinitions().findProposal(activeVersion, host.getLifetime());
+    if (requested == null
+        || announced == null
+        || !announced.getId().equals(requested.definition().origin().proposalId())) {
+      // The announcement is also withdrawn after its activation.
+      if (host.getDefinitions().getCommitLog().readHead(host.getLifetime()).definitionVersion()
+          == activeVersion) {
+        closeCompanion();
+        servedVersion = 0;
+        closeNode(
+            StatusReason.Code.DEFINITION_PENDING.withMessage(
+                "the cluster definition has no node "
+                    + bootstrap.nodeName()
+                    + "; add it with `docfed cluster apply`, or stop it"),
+            false);
+      }
+      return;
+    }
+    OpenNode current = runtime;
+    if (current == null || current.definition() != requested) {
+      current = reopen(requested, activeVersion);
+    }
+    if (current != null) {
+      openGate(current, requireNonNull(active));
+    }
+  }
+
+  private void closeNode(StatusReason reason, boolean holdsCalls) throws IOException {
+    OpenNode previous = runtime;
+    if (previous != null
+        || reason.code() != StatusReason.Code.STARTING
+        || closedReason.code() != StatusReason.Code.DEFINITION_REFUSED) {
+      closedReason = reason;
+    }
+    if (holdsCalls) {
+      host.suspendCalls();
+    } else {
+      host.getGate().close(closedReason.message());
+    }
+    runtime = null;
+    if (previous != null) {
+      previous.node().close();
+    }
+  }
+
+  private void restartCompanion(NodeDefinition definition) throws IOException {
+    closeCompanion();
+    Closer resources = Closer.create();
+    companionResources = resources;
+    Transport transport = host.bindTransport(definition.getVersion(), 0);
+    resources.register(transport::close);
+    resources.register(companion.start(definition, transport));
+  }
+
+  private void closeCompanion() throws IOException {
+    if (companionResources != null) {
+      companionResources.close();
+      companionResources = null;
+    }
+  }
+
+  private Vote vote(ServerCall call) {
+    ClusterDefinition proposal = ClusterDefinition.decode(call.getPayload());
+    NodeDefinition known = active;
+    if (known == null || known.getVersion() < proposal.version() - 1) {
+      host.wakeUp();
+      return new Vote.Unreachable("it has not read the active definition yet");
+    }
+    if (known.getVersion() >= proposal.version()) {
+      return new Vote.Refused("another change was applied meanwhile");
+    }
+    try {
+      ShardValidation checks = getValidation(known, proposal);
+      checks.checkDatabase(call.getDeadline());
+      return known.definition().findNode(bootstrap.nodeName()) == null
+          ? voteAsAddedNode(checks, call.getDeadline())
+          : checks.vote(findNode(), call.getDeadline());
+    } catch (DocfedException e) {
+      return switch (e.getCode()) {
+        case SOURCE_ERROR, INVALID_REQUEST -> new Vote.Refused(e.getMessage());
+        default -> new Vote.Unreachable(e.getMessage());
+      };
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each proposal has one instance.
+  private Vote voteAsAddedNode(ShardValidation checks, Deadline deadline) {
+    NodeDefinition proposed = checks.getProposed();
+    requestedProposal = proposed;
+    host.wakeUp();
+    OpenNode current = runtime;
+    if (current != null && current.definition() == proposed) {
+      return checks.vote(current.node(), deadline);
+    }
+    StatusReason reason = closedReason;
+    return refusedDefinition == proposed && reason.code() == StatusReason.Code.DEFINITION_REFUSED
+        ? new Vote.Refused(reason.message())
+        : new Vote.Deferred("it is opening its store");
+  }
+
+  private @Nullable SourceNode findNode() {
+    OpenNode current = runtime;
+    return current == null ? null : current.node();
+  }
+
+  private synchronized ShardValidation getValidation(
+      NodeDefinition known, ClusterDefinition proposal) {
+    if (validation == null || !validation.getProposed().definition().equals(proposal)) {
+      closeValidation();
+      validation =
+          new ShardValidation(
+              known,
+              host.resolve(proposal),
+              bootstrap.nodeName(),
+              directory,
+              host.bindTransport(known.getVersion(), 0));
+    }
+    return validation;
+  }
+
+  private synchronized void closeValidation() {
+    if (validation != null) {
+      validation.close();
+      validation = null;
+    }
+  }
+
+  /** Drains and stops the node. */
+  @Override
+  public void close() throws IOException {
+    host.stopFollowing();
+    try (host) {
+      closeCompanion();
+      closeValidation();
+      OpenNode current = runtime;
+      if (current != null) {
+        current.node().close();
+      }
+    }
+  }
+}
