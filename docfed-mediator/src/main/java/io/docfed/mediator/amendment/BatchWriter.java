@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
-import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -46,7 +45,7 @@ final class BatchWriter {
 
   private final Federation federation;
   private final AmendmentWriter writer;
-  
+
   private final LargeWritePermits uploadPermits;
   private final DocumentId id;
   private final Snapshot snapshot;
@@ -65,7 +64,7 @@ final class BatchWriter {
     this.uploadListener = uploadListener;
     federation = context.federation();
     writer = context.writer();
-    
+
     uploadPermits = context.uploadPermits();
     this.id = id;
     this.snapshot = snapshot;

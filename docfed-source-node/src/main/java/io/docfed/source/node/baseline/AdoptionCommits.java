@@ -80,8 +80,6 @@ public final class AdoptionCommits {
   private final AdoptionPoll poll;
   private volatile @Nullable Scan lastScan;
 
-  
-
   public AdoptionCommits(
       Schema schema,
       Shard shard,
@@ -196,7 +194,6 @@ public final class AdoptionCommits {
   public void commitValues(String name, List<Field> fields, SourceViews views, Deadline deadline) {
     commitChecksum(name, fields, views, null, deadline);
   }
-
 
   public static boolean isRecorded(Shard recorder, String name, Map<String, byte[]> metadata) {
     return metadata.containsKey(RECORDED_PREFIX + formatImportId(recorder, name));
