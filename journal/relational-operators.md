@@ -71,3 +71,7 @@ A scan of one field of all dossiers takes 1.4 s. So a spilled sort or join costs
 
 - If the table that gives the order is large, and the other side has more than 250,000 keys, the join walks all of the first table.
 - A subquery that contains another subquery across documents, or is correlated outside `WHERE`, runs once for each distinct outer value.
+
+## Checks
+
+`RelationalConformanceTest` compares random statements with PostgreSQL 15, with and without views and a row filter, with pages that alternate between two mediators beside amendments, and during outages. Two runs of 2,500 statements, from the seeds 0 and 50,000, had no difference. `RelationalQueryTest` gives the joins random estimates and 20 kB of memory, and expects the same rows in the same order. Seeds from 1000 on make the differential tests over random layouts draw joins across documents.
