@@ -225,6 +225,8 @@ class RecoveryTest {
     assertThat(runFailing("recover", "--config", outdated.toString(), "--port", port))
         .contains("together with archive, which the federation file lacks");
 
+    assertThat(runFailing("recover", "--from", backup)).contains("edited after the backup");
+
     cluster.runCommand("recover", "--accept-doubts", "--no-start").requireSuccess();
     assertThat(runFailing("recover", "--from", backup)).contains("without this backup");
   }

@@ -114,6 +114,26 @@ record BackupDirectory(Path path) {
     return backedUp;
   }
 
+  /** Throws if a source was added, removed or edited after the backup, apart from its options. */
+  void checkSameSources(ClusterConfig config) throws IOException {
+    Federation backedUp = FederationLoader.load(getFederationFile());
+    Federation current = FederationLoader.parse(config.federationText());
+    boolean isSame = backedUp.getSources().size() == current.getSources().size();
+    for (Source source : current.getSources()) {
+      Source earlier = backedUp.findSource(source.name());
+      isSame &=
+          earlier != null
+              && earlier
+                  .withDatabaseOptions(source.getDatabase().options())
+                  .hasSameDefinition(source);
+    }
+    if (!isSame) {
+      throw new CommandException(
+          "the federation was edited after the backup, whose commit log has the earlier definition. Recover into a new --data-dir, which takes %s, and apply the edit again before you admit users. Or omit --from, which keeps the edit and loses the users, the history and the embedded sources"
+              .formatted(getFederationFile()));
+    }
+  }
+
   /** Returns the columns whose data the shard's file lacks, or null if the backup did not check. */
   @Nullable String readUnmappedNames(Shard shard) throws IOException {
     return readManifest().getProperty(UNMAPPED_PREFIX + shard.getName());

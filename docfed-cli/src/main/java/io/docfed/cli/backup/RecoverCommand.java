@@ -122,6 +122,9 @@ public final class RecoverCommand implements Callable<Integer> {
       LocalCluster cluster, @Nullable BackupDirectory backup, PendingRecovery pending)
       throws IOException, InterruptedException {
     ClusterConfig config = cluster.getConfig();
+    if (backup != null) {
+      backup.checkSameSources(config);
+    }
     ShardRestore.Context context =
         backup == null
             ? null
