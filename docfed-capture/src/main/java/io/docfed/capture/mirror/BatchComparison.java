@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a batch and the mirror. It decides which rows the mirror holds afterwards: the
- * valid ones that the source's views select. A source with a selection on the header holds items
- * only together with their header.
+ * valid ones that the source's views select. A source that holds the header's root, or selects on
+ * the header, holds items only together with their header.
  */
 public final class BatchComparison {
   private static final int DOCUMENTS_PER_FETCH = 1024;
@@ -95,7 +95,7 @@ public final class BatchComparison {
     this.checksNewIds = checksNewIds;
     this.knownSharedIds = knownSharedIds;
     initialState = state;
-    hidesItems = !source.getHeaderSelection().isEmpty() && source.views().size() > 1;
+    hidesItems = source.views().getFirst().listsAllDocuments() && source.views().size() > 1;
     invalidRows =
         new InvalidRows(batch.isFullScan() ? MirrorCondition.NOT_LOADED : state.condition());
     hasHiddenItems = state.hasHiddenItems() && !batch.isFullScan();

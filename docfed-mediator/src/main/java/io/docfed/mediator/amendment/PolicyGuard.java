@@ -6,7 +6,6 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.catalog.SourceMode;
 import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.expression.Expression;
@@ -117,12 +116,12 @@ final class PolicyGuard {
 
   private boolean mayHaveChangedUnrecorded(Field field, Row header) {
     ViewGroup group = federation.getGroup(field);
-    List<Source> ownerWritten =
-        group.sources().stream().filter(source -> source.mode() != SourceMode.MANAGED).toList();
     if (!group.isRoot()) {
-      return !ownerWritten.isEmpty();
+      return !group.sources().stream().allMatch(Source::isManaged);
     }
-    // A managed root has a commit for each change, and the only other view may fix the value.
+    List<Source> ownerWritten = group.sources().stream().filter(Source::readOnly).toList();
+    // A managed or live root has a commit for each change, and the only other view may fix the
+    // value.
     return ownerWritten.stream().anyMatch(source -> ChangeRouter.holdsDocument(source, header))
         && !(ownerWritten.size() == 1 && selectsOneValue(ownerWritten.getFirst(), field));
   }

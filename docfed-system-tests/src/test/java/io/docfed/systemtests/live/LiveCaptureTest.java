@@ -11,6 +11,7 @@ import io.docfed.systemtests.fixture.Polling;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -177,6 +178,26 @@ class LiveCaptureTest {
     assertThat(second.body().path("fresh_as_of").fieldNames())
         .toIterable()
         .containsExactly("south");
+    cluster.execute("stock", "UPDATE lines SET label = 'secret' WHERE order_id IN (2, 1002)");
+    cluster.assertMirrorsEqualDatabases();
+    assertThat(analyst.sendGet("/v1/documents/orders/1002/history").requireSuccess().toString())
+        .contains("secret");
+    assertThat(analyst.sendGet("/v1/documents/orders/2/history").body().toString())
+        .doesNotContain("secret");
+
+    ApiClient auditor = cluster.getClient().createAnalyst("auditor", "status = 'CLOSED'");
+    for (Map.Entry<String, String> change :
+        List.of(
+            Map.entry("south", "UPDATE orders SET status = 'CLOSED' WHERE order_id = 1002"),
+            Map.entry(
+                "stock",
+                "UPDATE lines SET label = 'public' WHERE order_id = 1002 AND number = 1"))) {
+      cluster.execute(change.getKey(), change.getValue());
+      cluster.assertMirrorsEqualDatabases();
+    }
+    JsonNode history = auditor.sendGet("/v1/documents/orders/1002/history").requireSuccess();
+    assertThat(history.findValues("version")).hasSize(1);
+    assertThat(history.toString()).contains("public");
   }
 
   @Test
@@ -254,6 +275,24 @@ class LiveCaptureTest {
 
     cluster.execute("north", "UPDATE %s SET state = 'O' WHERE ref = 13".formatted(ORDERS));
     cluster.execute("stock", "DELETE FROM lines WHERE order_id = 1013 AND number = 1");
+  }
+
+  @Test
+  void tooManyInvalidRowsFailTheSourceUntilTheyAreCorrected() throws Exception {
+    cluster.execute(
+        "stock",
+        "INSERT INTO lines (order_id, number, quantity) SELECT 17, generate_series(100, 1300), 5000000000");
+    assertThat(
+            cluster
+                .queryCurrent("SELECT * FROM orders WHERE order_id = 1")
+                .requireError(502, "SOURCE_ERROR"))
+        .contains("over 1000 invalid rows");
+    cluster.queryCurrent("SELECT count(*) FROM orders").requireSuccess();
+
+    cluster.execute("stock", "UPDATE lines SET quantity = 1 WHERE order_id = 17");
+    Polling.waitUntil(
+        "the source has resynchronized",
+        () -> cluster.getClient().getDocument("orders", 17).status() == 200);
   }
 
   @Test

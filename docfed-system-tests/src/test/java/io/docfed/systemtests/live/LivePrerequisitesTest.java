@@ -130,6 +130,30 @@ class LivePrerequisitesTest {
     }
   }
 
+  /**
+   * PostgreSQL 18 also refuses the owner's updates if such a column is in an unpublished identity.
+   */
+  @Test
+  void generatedColumnIsFollowedFromVersion18AndRefusedBefore() throws Exception {
+    OrderDatabases databases = OrderDatabases.start();
+    databases.execute(
+        "south",
+        "ALTER TABLE tags DROP weight, ADD weight int GENERATED ALWAYS AS (length(tag)) STORED, REPLICA IDENTITY FULL");
+    ObjectNode federation = databases.createFederation();
+    if (Integer.parseInt(databases.queryStrings("south", "SHOW server_version_num").getFirst())
+        < 180_000) {
+      try (databases) {
+        assertThatThrownBy(() -> createDatabase(federation, "south").checkPrerequisites(false))
+            .hasMessageContaining("column weight of public.tags is generated");
+      }
+      return;
+    }
+    try (LiveCluster cluster = LiveCluster.start(databases, federation)) {
+      cluster.execute("south", "INSERT INTO tags VALUES (1001, 'a'); UPDATE tags SET tag = 'abc'");
+      cluster.assertMirrorsEqualDatabases();
+    }
+  }
+
   /** The stream and the first load print values as text, and a read-only source queries them. */
   @Test
   void decodesEachColumnTypeAsAReadOnlySourceDoes() throws Exception {
