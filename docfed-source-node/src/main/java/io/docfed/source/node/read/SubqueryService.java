@@ -30,8 +30,6 @@ import io.docfed.source.wire.SubqueryCodec;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -44,12 +42,6 @@ import org.slf4j.LoggerFactory;
 public final class SubqueryService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SubqueryService.class);
   private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /**
-   * Delays every response, to measure distant or slow sources on one machine. Its value is the
-   * milliseconds for all sources, such as {@code 10}, or for one, such as {@code name=100}.
-   */
-  private static final String DELAY_VARIABLE = "DOCFED_SOURCE_DELAY_MS";
 
   /** What precedes the subquery in a call's payload. */
   private record RequestHeader(
@@ -78,7 +70,7 @@ public final class SubqueryService implements AutoCloseable {
   private final boolean isStoreInProcess;
   private final SubqueryScheduler scheduler;
   private final SubqueryBatcher batcher;
-  private final Executor responseExecutor;
+
   private final AtomicLong activeCount = new AtomicLong();
   private final LongAdder servedCount = new LongAdder();
 
@@ -92,14 +84,6 @@ public final class SubqueryService implements AutoCloseable {
     batcher = new SubqueryBatcher(storage);
     isStoreInProcess = source.store().getProperties().isInProcess();
     scheduler = new SubqueryScheduler(isStoreInProcess);
-    String delay = System.getenv().getOrDefault(DELAY_VARIABLE, "");
-    String millis =
-        delay.startsWith(source.name() + "=") ? delay.substring(delay.indexOf('=') + 1) : delay;
-    responseExecutor =
-        millis.isEmpty() || millis.contains("=")
-            ? Runnable::run
-            : CompletableFuture.delayedExecutor(
-                Long.parseLong(millis), TimeUnit.MILLISECONDS, Runnable::run);
   }
 
   public long getActiveCount() {
@@ -278,7 +262,7 @@ public final class SubqueryService implements AutoCloseable {
       pending.close();
       byte[] response =
           IdConflict.appendAll(SubqueryCodec.encodeResponse(result, serviceNanos), resultConflicts);
-      responseExecutor.execute(() -> call.respond(response));
+      call.respond(response);
       activeCount.decrementAndGet();
       servedCount.increment();
       long elapsedNanos = System.nanoTime() - startNanos;
