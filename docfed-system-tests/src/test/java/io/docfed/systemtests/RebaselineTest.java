@@ -29,6 +29,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.Document;
@@ -175,7 +179,7 @@ class RebaselineTest {
       commitAmendment(2, "{set: {state: own}}");
       assertThat(acceptOrders(Map.of(1, "own", 2, "own")).listDifferences()).hasSize(1);
       federation.stopNode(NODE);
-      createOrders("other_", Map.of(1, "other", 2, "other", 4, "other"));
+      createOrders("other_", Map.of(1, "own", 2, "other", 4, "other"));
       config
           .withObject("/sources/shop/store/options")
           .set(
@@ -189,7 +193,26 @@ class RebaselineTest {
       federation.restartNodes(config, NODE);
       assertThat(queryOrders())
           .containsExactly(
-              "1 other [other, other]", "2 own [other, other]", "4 other [other, other]");
+              "1 own [own, own]", "2 own [other, other]", "4 other [other, other]");
+    }
+
+    @Test
+    void decisionCoversOnlyTheSameDifference() throws Exception {
+      startFederation();
+      commitAmendment(5, "{create: {state: new, lines: [{n: 1, label: own}, {n: 2, label: own}]}}");
+      commitAmendment(1, "{delete: {lines: [2]}}");
+      Map<Integer, String> ownerStates = Map.of(1, "own", 5, "own");
+      assertThat(acceptOrders(ownerStates).listDifferences()).hasSize(2);
+      assertThat(acceptOrders(ownerStates).listDifferences()).isEmpty();
+
+      assertThat(acceptOrders(Map.of(1, "old")).listDifferences())
+          .containsExactly(
+              "5: the header is absent; lines 1 is absent; lines 2 is absent",
+              "1: lines 2 is not deleted");
+      assertThat(acceptOrders(Map.of(1, "own", 5, "third")).listDifferences())
+          .singleElement()
+          .asString()
+          .startsWith("5: the header has another state");
     }
 
     @Test
@@ -403,6 +426,30 @@ class RebaselineTest {
           .containsExactly("5: lines 0 is absent; lines 300 is absent; lines 599 is absent");
       result.sendRequests(federation.getClient(0));
       assertThat(queryOrders()).isEqualTo(amended);
+    }
+
+    @Test
+    void comparisonWithARunningNodeListsNoConcurrentAmendment() throws Exception {
+      startFederation();
+      AtomicBoolean isDone = new AtomicBoolean();
+      try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+        Future<?> writer =
+            executor.submit(
+                () -> {
+                  for (int count = 0; !isDone.get(); count++) {
+                    commitAmendment(1 + count % 3, "{set: {state: s" + count + "}}");
+                  }
+                  return null;
+                });
+        try {
+          for (int round = 0; round < 10; round++) {
+            assertThat(new Rebaselines(federation, config).compare(NODE).missingCommits()).isEmpty();
+          }
+        } finally {
+          isDone.set(true);
+        }
+        writer.get();
+      }
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.docfed.cli.source;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import io.docfed.cli.cluster.DataDirectoryOption;
@@ -11,6 +13,7 @@ import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.model.Deadline;
 import io.docfed.model.Suggestions;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
@@ -83,7 +86,7 @@ public final class RebaselineCommand implements Callable<Integer> {
         && Files.exists(exportDirectory)
         && !(Files.isDirectory(exportDirectory)
             && MoreFiles.listFiles(exportDirectory).isEmpty())) {
-      throw new CommandException("--export: " + exportDirectory + " is not an empty directory");
+      throw new CommandException("--export: " + exportDirectory + " is not an empty directory. Name another, and keep this one: if an earlier run wrote it, no later run exports those requests again");
     }
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath());
         CommitLog log =
@@ -107,7 +110,7 @@ public final class RebaselineCommand implements Callable<Integer> {
           printReport(entry.getKey(), entry.getValue().compare(this::exportRequest));
         }
       } else {
-        runWithStoppedNodes(cluster, rebaselines);
+        runWithStoppedNodes(cluster, log, rebaselines);
       }
     }
     if (requestCount > 0) {
@@ -159,13 +162,14 @@ public final class RebaselineCommand implements Callable<Integer> {
   }
 
   /** Stops the nodes that must not run meanwhile, and starts them again whatever the outcome. */
-  private void runWithStoppedNodes(LocalCluster cluster, Map<NodeConfig, Rebaseline> rebaselines)
+  private void runWithStoppedNodes(LocalCluster cluster, CommitLog log, Map<NodeConfig, Rebaseline> rebaselines)
       throws IOException, InterruptedException {
     boolean replacesMapping = rebaselines.values().iterator().next().replacesMapping();
     List<NodeConfig> affected =
         replacesMapping ? listSourceNodes(cluster) : List.copyOf(rebaselines.keySet());
-    List<NodeConfig> running =
-        cluster.fetchStatuses(affected).stream()
+    List<NodeStatus> statuses = cluster.fetchStatuses(affected);
+    List<NodeConfig> readyNodes = statuses.stream().filter(NodeStatus::isReady).map(NodeStatus::node).toList();
+    List<NodeConfig> running = statuses.stream()
             .filter(status -> !status.state().equals("down"))
             .map(NodeStatus::node)
             .toList();
@@ -189,6 +193,13 @@ public final class RebaselineCommand implements Callable<Integer> {
     undecided.values().forEach(this::checkDecided);
     processes.stopNodes(running);
     try {
+      // No write that a stopped node has prepared can commit after the fence.
+      var _ = log.commitFence(Deadline.createUnlimited());
+      for (NodeConfig node : readyNodes) {
+        if (rebaselines.containsKey(node)) {
+          checkNothingIsPending(node, requireNonNull(rebaselines.get(node)));
+        }
+      }
       for (Map.Entry<NodeConfig, Rebaseline> entry : rebaselines.entrySet()) {
         acceptDatabase(cluster, entry.getKey(), entry.getValue());
       }
@@ -202,6 +213,15 @@ public final class RebaselineCommand implements Callable<Integer> {
     }
     System.out.println(
         "Give each other replica the same rows or an empty database, and take a new backup.");
+  }
+
+  /** A node that was serving may have stopped before it applied an amendment of the last moment. */
+  private static void checkNothingIsPending(NodeConfig node, Rebaseline rebaseline) {
+    if (rebaseline.hasUnappliedCommits()) {
+      throw new CommandException(
+          node.getName()
+              + " was accepting amendments, and stopped before it had applied the last one; nothing has changed, so pause the amendments and run the command again");
+    }
   }
 
   @SuppressWarnings("try") // The directory is only locked.

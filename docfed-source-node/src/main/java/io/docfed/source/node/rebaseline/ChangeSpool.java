@@ -30,6 +30,12 @@ final class ChangeSpool implements Closeable {
 
   /** The change of one commit to one document. A large amendment has several. */
   record Entry(long commitNumber, DocumentChange change) {
+    static DocumentId decodeId(byte[] encoded) {
+      ByteReader input = new ByteReader(encoded);
+      var _ = input.readVarLong();
+      return DocumentId.read(input);
+    }
+
     static Entry decode(byte[] encoded) {
       ByteReader input = new ByteReader(encoded);
       return new Entry(input.readVarLong(), DocumentChange.read(input));
@@ -80,7 +86,7 @@ final class ChangeSpool implements Closeable {
         input.readFully(encoded);
         entriesById
             .computeIfAbsent(
-                DocumentCommit.read(new ByteReader(encoded)).id(), _ -> new ArrayList<>())
+                Entry.decodeId(encoded), _ -> new ArrayList<>())
             .add(encoded);
       }
     }

@@ -54,7 +54,7 @@ final class LogComparison {
   private final Rebaseline.RequestSink requestSink;
   private final Deadline deadline = Deadline.createUnlimited();
 
-  private final Set<DocumentCommit> decidedWrites = new HashSet<>();
+  private final Set<Long> decidedFingerprints = new HashSet<>();
   private final Map<Long, String> importIdsByNumber = new HashMap<>();
   private final List<Long> uncomparedImports = new ArrayList<>();
 
@@ -62,7 +62,8 @@ final class LogComparison {
   private final List<Commit.Import> generatedImports = new ArrayList<>();
 
   private final SortedMap<Long, RebaselineReport.MissingCommit> missingByNumber = new TreeMap<>();
-  private final List<DocumentCommit> missingWrites = new ArrayList<>();
+  private final List<Long> fingerprints = new ArrayList<>();
+  private long lastCommit;
 
   /** The commits up to lostCommit, see {@link RebaselineReport}, count as applied. */
   LogComparison(
@@ -81,7 +82,12 @@ final class LogComparison {
   }
 
   RebaselineReport createReport() throws IOException {
-    long lastCommit = log.readSnapshot(deadline).getLastCommit(shard);
+    return createReport(log.readSnapshot(deadline).getLastCommit(shard));
+  }
+
+  /** Compares the shard's commits up to lastCommit, which is one of them or 0. */
+  RebaselineReport createReport(long lastCommit) throws IOException {
+    this.lastCommit = lastCommit;
     try (ChangeSpool spool = new ChangeSpool()) {
       for (Commit commit : new ShardCommits(log, shard, LogPosition.START, lastCommit, deadline)) {
         addCommit(commit, spool);
@@ -97,14 +103,13 @@ final class LogComparison {
         lastCommit,
         lostCommit,
         List.copyOf(missingByNumber.values()),
-        missingWrites,
-        uncomparedImports);
+        fingerprints, uncomparedImports);
   }
 
   private void addCommit(Commit commit, ChangeSpool spool) {
     RebaselineManifest manifest = RebaselineManifest.find(commit);
     if (manifest != null) {
-      decidedWrites.addAll(manifest.decidedWrites());
+      decidedFingerprints.addAll(manifest.decidedFingerprints());
     } else if (commit instanceof Commit.Import imported) {
       addImport(imported, spool);
     }
@@ -161,7 +166,7 @@ final class LogComparison {
       throws IOException {
     Map<DocumentId, LoggedDocument> documentsById = new LinkedHashMap<>();
     for (DocumentId id : ids) {
-      LoggedDocument document = new LoggedDocument(shard.source());
+      LoggedDocument document = new LoggedDocument(shard.source(), id);
       for (byte[] encoded : requireNonNull(entriesById.get(id))) {
         ChangeSpool.Entry entry = ChangeSpool.Entry.decode(encoded);
         document.addChange(entry.commitNumber(), entry.change());
@@ -182,21 +187,18 @@ final class LogComparison {
     for (Map.Entry<DocumentId, LoggedDocument> entry : documentsById.entrySet()) {
       DocumentId id = entry.getKey();
       List<RowDifference> differences =
-          entry.getValue().listDifferences(number -> isIgnored(new DocumentCommit(number, id)));
+          entry.getValue().listDifferences(number -> isIgnored(number, id), decidedFingerprints);
       if (!differences.isEmpty()) {
         reportDocument(id, entry.getValue(), differences);
       }
     }
   }
 
-  private boolean isIgnored(DocumentCommit write) {
-    return write.commitNumber() <= lostCommit
-        || decidedWrites.contains(write)
+  private boolean isIgnored(long commitNumber, DocumentId id) {
+    return commitNumber <= lostCommit
         || generatedImports.stream()
             .anyMatch(
-                imported ->
-                    imported.getNumber() > write.commitNumber()
-                        && imported.idBounds().contains(write.id()));
+                imported -> imported.getNumber() > commitNumber && imported.idBounds().contains(id));
   }
 
   private void reportDocument(
@@ -212,6 +214,10 @@ final class LogComparison {
     for (long before = Long.MAX_VALUE; before > 0; ) {
       List<Commit.Amendment> page = log.readHistory(id, before, HISTORY_PAGE_SIZE, deadline);
       for (Commit.Amendment amendment : page) {
+        if (amendment.getNumber() > lastCommit && changesShard(amendment)) {
+          // A running node may have applied it. No baseline can commit after such a comparison.
+          return;
+        }
         repair.addEarlierAmendment(amendment);
         if (rowsByCommit.containsKey(amendment.getNumber())) {
           originsByNumber.put(amendment.getNumber(), describeAmendment(amendment));
@@ -236,10 +242,15 @@ final class LogComparison {
               new RebaselineReport.MissingCommit(
                   number, origin, id, describeRows(rows), 1, !requests.isEmpty()),
               RebaselineReport.MissingCommit::merge);
-          if (missingWrites.size() < RebaselineManifest.MAX_DECIDED_WRITE_COUNT) {
-            missingWrites.add(new DocumentCommit(number, id));
-          }
-        });
+          });
+    differences.stream()
+        .flatMap(difference -> difference.fingerprints().stream())
+        .limit(RebaselineManifest.MAX_FINGERPRINT_COUNT - fingerprints.size())
+        .forEach(fingerprints::add);
+  }
+
+  private boolean changesShard(Commit.Amendment amendment) {
+    return Iterables.any(amendment.changes(), part -> part.shardName().equals(shard.getName()));
   }
 
   private static String describeAmendment(Commit.Amendment amendment) {

@@ -1,19 +1,24 @@
 package io.docfed.source.node.rebaseline;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import io.docfed.model.value.Values;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -45,12 +50,14 @@ final class LoggedDocument {
   }
 
   private final Source source;
+  private final DocumentId id;
 
   private final Map<RowKey, LoggedRow> rowsByKey = new TreeMap<>();
   private long lastCommitNumber;
   private boolean hasStoredItems;
 
-  LoggedDocument(Source source) {
+  LoggedDocument(Source source, DocumentId id) {
+    this.id = id;
 
     this.source = source;
   }
@@ -106,50 +113,84 @@ final class LoggedDocument {
    * Returns the differences, after {@link #addStoredRow} has had all the document's rows.
    *
    * @param isIgnored tests the number of a commit whose effects need not be in the database
+   * @param decidedFingerprints those of the differences that are omitted
    */
-  List<RowDifference> listDifferences(LongPredicate isIgnored) {
+  List<RowDifference> listDifferences(LongPredicate isIgnored, Set<Long> decidedFingerprints) {
     List<RowDifference> differences = new ArrayList<>();
     rowsByKey.forEach(
         (key, row) -> {
-          RowDifference difference = compareRow(key, row, isIgnored);
+          RowDifference difference =
+              row.image != null && row.stored != null
+                  ? compareValues(key, row, isIgnored, decidedFingerprints)
+                  : comparePresence(key, row);
           difference.commitNumbers().removeIf(isIgnored::test);
-          if (!difference.commitNumbers().isEmpty()) {
+          if (!difference.commitNumbers().isEmpty()
+              && !decidedFingerprints.containsAll(difference.fingerprints())) {
             differences.add(difference);
           }
         });
     return differences;
   }
 
-  /** The result has no commit number if the row is as logged. */
-  private static RowDifference compareRow(RowKey key, LoggedRow row, LongPredicate isIgnored) {
-    Fragment fragment = row.view.fragment();
-    SortedSet<Long> commitNumbers = new TreeSet<>();
+  /** The result has no commit number if neither the log nor the database has the row. */
+  private RowDifference comparePresence(RowKey key, LoggedRow row) {
     Row image = row.image;
-    Row stored = row.stored;
-    if ((image == null) != (stored == null)) {
+    List<Field> fields = listComparedFields(row.view);
+    SortedSet<Long> commitNumbers = new TreeSet<>();
+    if (image != null || row.stored != null) {
       commitNumbers.add(row.lastCommitNumber);
     }
-    if (image == null) {
-      return new RowDifference(
-          RowDifference.Kind.UNDELETED, fragment, key, null, List.of(), commitNumbers);
-    }
-    if (stored == null) {
-      row.valuesByField.values().forEach(value -> commitNumbers.add(value.commitNumber()));
-      List<Field> fields = listComparedFields(row.view).stream().filter(image::hasField).toList();
-      return new RowDifference(
-          RowDifference.Kind.ABSENT, fragment, key, image, fields, commitNumbers);
-    }
+    row.valuesByField.values().forEach(value -> commitNumbers.add(value.commitNumber()));
+    return new RowDifference(
+        image == null ? RowDifference.Kind.UNDELETED : RowDifference.Kind.ABSENT,
+        row.view.fragment(),
+        key,
+        image,
+        image == null ? List.of() : fields.stream().filter(image::hasField).toList(),
+        commitNumbers,
+        List.of(computeFingerprint(key, row.lastCommitNumber, row.stored, fields)));
+  }
+
+  private RowDifference compareValues(
+      RowKey key, LoggedRow row, LongPredicate isIgnored, Set<Long> decidedFingerprints) {
+    Row image = Objects.requireNonNull(row.image);
+    Row stored = Objects.requireNonNull(row.stored);
     List<Field> fields = new ArrayList<>();
+    SortedSet<Long> commitNumbers = new TreeSet<>();
+    List<Long> fingerprints = new ArrayList<>();
     for (Map.Entry<Field, LoggedValue> entry : row.valuesByField.entrySet()) {
+      Field field = entry.getKey();
       LoggedValue logged = entry.getValue();
-      if (!Objects.equals(logged.value(), stored.get(entry.getKey()))
-          && !isIgnored.test(logged.commitNumber())) {
-        fields.add(entry.getKey());
+      if (Objects.equals(logged.value(), stored.get(field)) || isIgnored.test(logged.commitNumber())) {
+        continue;
+      }
+      long fingerprint = computeFingerprint(key, logged.commitNumber(), stored, List.of(field));
+      if (!decidedFingerprints.contains(fingerprint)) {
+        fields.add(field);
         commitNumbers.add(logged.commitNumber());
-        image = image.with(entry.getKey(), logged.value());
+        fingerprints.add(fingerprint);
+        image = image.with(field, logged.value());
       }
     }
     return new RowDifference(
-        RowDifference.Kind.CHANGED, fragment, key, image, fields, commitNumbers);
+        RowDifference.Kind.CHANGED, row.view.fragment(), key, image, fields, commitNumbers, fingerprints);
+  }
+
+  /** Identifies what the database has in the fields instead of one commit's effect on a row. */
+  private long computeFingerprint(
+      RowKey key, long commitNumber, @Nullable Row stored, List<Field> fields) {
+    ByteWriter output = new ByteWriter();
+    id.write(output);
+    output.writeVarLong(key.fragmentIndex());
+    Values.write(output, key.itemKey());
+    output.writeVarLong(commitNumber);
+    output.writeBoolean(stored != null);
+    if (stored != null) {
+      for (Field field : fields) {
+        output.writeVarLong(field.index());
+        Values.write(output, stored.get(field));
+      }
+    }
+    return Hashing.farmHashFingerprint64().hashBytes(output.toByteArray()).asLong();
   }
 }

@@ -1,6 +1,7 @@
 package io.docfed.source.node.rebaseline;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.definition.ClusterFiles;
@@ -19,9 +20,11 @@ import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.source.store.StoreReader;
 import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -49,6 +52,8 @@ public final class Rebaseline {
 
   /** The journal record that keeps {@link RebaselineReport#lostCommit} across an interruption. */
   static final String LOST_COMMIT_KEY = "lost-commit";
+
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(2);
 
   private final Federation federation;
   private final Schema schema;
@@ -89,9 +94,28 @@ public final class Rebaseline {
   /** Compares the database with the log, and changes nothing. */
   public RebaselineReport compare(RequestSink requestSink) throws IOException {
     long lostCommit = findLostCommit();
-    try (Store store = provider.openReadOnly(schema, shard)) {
+    long lastCommit = log.readSnapshot(deadline).getLastCommit(shard);
+    waitUntilApplied(lastCommit);
+    try (StoreReader store = provider.openReadOnly(schema, shard)) {
       return new LogComparison(federation, shard, log, store, lostCommit, requestSink)
-          .createReport();
+          .createReport(lastCommit);
+    }
+  }
+
+  /** Returns whether the database's position is below the shard's last commit. */
+  public boolean hasUnappliedCommits() {
+    return ShardData.readLogPosition(provider, schema, shard).number()
+        < log.readSnapshot(deadline).getLastCommit(shard);
+  }
+
+  /** Gives a running node a moment to apply a commit that has just been acknowledged. */
+  private void waitUntilApplied(long commitNumber) {
+    for (Deadline timeout = Deadline.after(APPLY_TIMEOUT); !timeout.isExpired(); ) {
+      long position = ShardData.readLogPosition(provider, schema, shard).number();
+      if (position == 0 || position >= commitNumber) {
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(APPLY_TIMEOUT.dividedBy(20));
     }
   }
 
@@ -135,7 +159,7 @@ public final class Rebaseline {
         new RebaselineManifest(
             ValueChecksum.computeForRows(store, shard.source().views(), deadline),
             SourceViews.of(shard.source()).encode(),
-            report.missingWrites());
+            report.fingerprints());
 
     Snapshot snapshot = log.readSnapshot(deadline);
     if (snapshot.getLastCommit(shard) != report.lastCommit()) {

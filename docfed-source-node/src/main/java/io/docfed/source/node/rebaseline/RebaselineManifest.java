@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param checksum the {@link ValueChecksum#computeForRows} of the database, under the views
  * @param encodedViews the source's {@link SourceViews} at that time
- * @param decidedWrites the earlier writes that the database lacked. No later rebaseline lists them
+ * @param decidedFingerprints those of each {@link RowDifference} that the operator has decided on.
+ *     No later rebaseline lists the same difference
  */
-public record RebaselineManifest(
-    long checksum, byte[] encodedViews, List<DocumentCommit> decidedWrites) {
-  /** Keeps the log's entry small. A later rebaseline lists any further write again. */
-  static final int MAX_DECIDED_WRITE_COUNT = 20_000;
+public record RebaselineManifest(long checksum, byte[] encodedViews, List<Long> decidedFingerprints) {
+  /** Keeps the log's entry small. A later rebaseline lists any further difference again. */
+  static final int MAX_FINGERPRINT_COUNT = 50_000;
 
   private static final String ID_PREFIX = "rebaseline-";
 
@@ -38,14 +38,14 @@ public record RebaselineManifest(
     return new RebaselineManifest(
         input.readSignedVarLong(),
         input.readByteArray(),
-        Codecs.readList(input, DocumentCommit::read));
+        Codecs.readList(input, ByteReader::readSignedVarLong));
   }
 
   byte[] encode() {
     ByteWriter output = new ByteWriter();
     output.writeSignedVarLong(checksum);
     output.writeByteArray(encodedViews);
-    Codecs.writeList(output, decidedWrites, DocumentCommit::write);
+    Codecs.writeList(output, decidedFingerprints, (value, writer) -> writer.writeSignedVarLong(value));
     return output.toByteArray();
   }
 }

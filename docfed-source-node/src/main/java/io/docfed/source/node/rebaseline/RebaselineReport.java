@@ -10,14 +10,14 @@ import java.util.List;
  * @param lostCommit the commit that the database has applied last if the log lacks it, or else 0.
  *     The database is then newer than the backup from which the log was restored
  * @param missingCommits the acknowledged commits of which the database lacks an effect, in order
- * @param missingWrites their documents, up to a limit
+ * @param fingerprints those of the differences, up to a limit
  * @param uncomparedImports the numbers of the imports whose documents the log does not hold
  */
 public record RebaselineReport(
     long lastCommit,
     long lostCommit,
     List<MissingCommit> missingCommits,
-    List<DocumentCommit> missingWrites,
+    List<Long> fingerprints,
     List<Long> uncomparedImports) {
   /**
    * What the database lacks of one commit.

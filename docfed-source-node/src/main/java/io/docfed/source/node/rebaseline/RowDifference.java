@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param logged the row according to the log, or null if it is {@link Kind#UNDELETED}
  * @param fields the fields whose logged values the database lacks
  * @param commitNumbers the commits whose effect on the row is missing
+ * @param fingerprints one for each changed field, or else for the row. It covers the document, the row, the commit and what the database has instead
  */
 record RowDifference(
     Kind kind,
@@ -22,7 +23,8 @@ record RowDifference(
     RowKey key,
     @Nullable Row logged,
     List<Field> fields,
-    SortedSet<Long> commitNumbers) {
+    SortedSet<Long> commitNumbers,
+ List<Long> fingerprints) {
   enum Kind {
     /** The database lacks a row that the log has. */
     ABSENT,
