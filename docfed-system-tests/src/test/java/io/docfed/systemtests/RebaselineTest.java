@@ -192,8 +192,7 @@ class RebaselineTest {
       result.sendRequests(federation.getClient(0));
       federation.restartNodes(config, NODE);
       assertThat(queryOrders())
-          .containsExactly(
-              "1 own [own, own]", "2 own [other, other]", "4 other [other, other]");
+          .containsExactly("1 own [own, own]", "2 own [other, other]", "4 other [other, other]");
     }
 
     @Test
@@ -264,6 +263,7 @@ class RebaselineTest {
   class InPostgres extends InAnyDatabase {
     @AutoClose private final PostgresServer fixture = PostgresServer.start();
     private final LocalPostgres server = fixture.getServer();
+    private String unmappedColumn = ", clerk text NOT NULL DEFAULT 'ann'";
 
     InPostgres() throws Exception {
       server.execute("postgres", "CREATE DATABASE shop");
@@ -286,12 +286,13 @@ class RebaselineTest {
       server.execute(
           "shop",
           """
-          CREATE TABLE @orders (id bigint PRIMARY KEY, state text, clerk text NOT NULL DEFAULT 'ann');
+          CREATE TABLE @orders (id bigint PRIMARY KEY, state text%s);
           CREATE TABLE @lines (id bigint, n integer, label text NOT NULL, PRIMARY KEY (id, n),
             label_length integer GENERATED ALWAYS AS (length(label)) STORED);
           CREATE TRIGGER counter AFTER INSERT OR UPDATE OR DELETE ON @orders EXECUTE FUNCTION count_statement();
           CREATE TRIGGER counter AFTER INSERT OR UPDATE OR DELETE ON @lines EXECUTE FUNCTION count_statement()
           """
+              .formatted(unmappedColumn)
               .replace("@", namePrefix));
       for (Map.Entry<Integer, String> order : statesById.entrySet()) {
         server.execute(
@@ -387,6 +388,8 @@ class RebaselineTest {
     }
 
     private void partitionByState() {
+      // A document with unmapped data cannot move.
+      unmappedColumn = "";
       String view = "SELECT id, state, lines FROM orders WHERE state ";
       config.withObject("/sources/shop").put("view", view + "IN ('old', 'own')");
       config.withObject("/sources/other").put("view", view + "= 'moved'");
@@ -443,7 +446,8 @@ class RebaselineTest {
                 });
         try {
           for (int round = 0; round < 10; round++) {
-            assertThat(new Rebaselines(federation, config).compare(NODE).missingCommits()).isEmpty();
+            assertThat(new Rebaselines(federation, config).compare(NODE).missingCommits())
+                .isEmpty();
           }
         } finally {
           isDone.set(true);

@@ -86,7 +86,10 @@ public final class RebaselineCommand implements Callable<Integer> {
         && Files.exists(exportDirectory)
         && !(Files.isDirectory(exportDirectory)
             && MoreFiles.listFiles(exportDirectory).isEmpty())) {
-      throw new CommandException("--export: " + exportDirectory + " is not an empty directory. Name another, and keep this one: if an earlier run wrote it, no later run exports those requests again");
+      throw new CommandException(
+          "--export: "
+              + exportDirectory
+              + " is not an empty directory. Name another, and keep this one: if an earlier run wrote it, no later run exports those requests again");
     }
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath());
         CommitLog log =
@@ -162,14 +165,17 @@ public final class RebaselineCommand implements Callable<Integer> {
   }
 
   /** Stops the nodes that must not run meanwhile, and starts them again whatever the outcome. */
-  private void runWithStoppedNodes(LocalCluster cluster, CommitLog log, Map<NodeConfig, Rebaseline> rebaselines)
+  private void runWithStoppedNodes(
+      LocalCluster cluster, CommitLog log, Map<NodeConfig, Rebaseline> rebaselines)
       throws IOException, InterruptedException {
     boolean replacesMapping = rebaselines.values().iterator().next().replacesMapping();
     List<NodeConfig> affected =
         replacesMapping ? listSourceNodes(cluster) : List.copyOf(rebaselines.keySet());
     List<NodeStatus> statuses = cluster.fetchStatuses(affected);
-    List<NodeConfig> readyNodes = statuses.stream().filter(NodeStatus::isReady).map(NodeStatus::node).toList();
-    List<NodeConfig> running = statuses.stream()
+    List<NodeConfig> readyNodes =
+        statuses.stream().filter(NodeStatus::isReady).map(NodeStatus::node).toList();
+    List<NodeConfig> running =
+        statuses.stream()
             .filter(status -> !status.state().equals("down"))
             .map(NodeStatus::node)
             .toList();

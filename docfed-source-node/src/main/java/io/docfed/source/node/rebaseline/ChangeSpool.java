@@ -84,10 +84,7 @@ final class ChangeSpool implements Closeable {
       for (long index = 0; index < entryCounts[partition]; index++) {
         byte[] encoded = new byte[input.readInt()];
         input.readFully(encoded);
-        entriesById
-            .computeIfAbsent(
-                Entry.decodeId(encoded), _ -> new ArrayList<>())
-            .add(encoded);
+        entriesById.computeIfAbsent(Entry.decodeId(encoded), _ -> new ArrayList<>()).add(encoded);
       }
     }
     return entriesById;

@@ -103,7 +103,8 @@ final class LogComparison {
         lastCommit,
         lostCommit,
         List.copyOf(missingByNumber.values()),
-        fingerprints, uncomparedImports);
+        fingerprints,
+        uncomparedImports);
   }
 
   private void addCommit(Commit commit, ChangeSpool spool) {
@@ -198,7 +199,8 @@ final class LogComparison {
     return commitNumber <= lostCommit
         || generatedImports.stream()
             .anyMatch(
-                imported -> imported.getNumber() > commitNumber && imported.idBounds().contains(id));
+                imported ->
+                    imported.getNumber() > commitNumber && imported.idBounds().contains(id));
   }
 
   private void reportDocument(
@@ -242,7 +244,7 @@ final class LogComparison {
               new RebaselineReport.MissingCommit(
                   number, origin, id, describeRows(rows), 1, !requests.isEmpty()),
               RebaselineReport.MissingCommit::merge);
-          });
+        });
     differences.stream()
         .flatMap(difference -> difference.fingerprints().stream())
         .limit(RebaselineManifest.MAX_FINGERPRINT_COUNT - fingerprints.size())

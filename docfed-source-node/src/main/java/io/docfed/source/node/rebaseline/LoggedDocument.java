@@ -161,7 +161,8 @@ final class LoggedDocument {
     for (Map.Entry<Field, LoggedValue> entry : row.valuesByField.entrySet()) {
       Field field = entry.getKey();
       LoggedValue logged = entry.getValue();
-      if (Objects.equals(logged.value(), stored.get(field)) || isIgnored.test(logged.commitNumber())) {
+      if (Objects.equals(logged.value(), stored.get(field))
+          || isIgnored.test(logged.commitNumber())) {
         continue;
       }
       long fingerprint = computeFingerprint(key, logged.commitNumber(), stored, List.of(field));
@@ -173,7 +174,13 @@ final class LoggedDocument {
       }
     }
     return new RowDifference(
-        RowDifference.Kind.CHANGED, row.view.fragment(), key, image, fields, commitNumbers, fingerprints);
+        RowDifference.Kind.CHANGED,
+        row.view.fragment(),
+        key,
+        image,
+        fields,
+        commitNumbers,
+        fingerprints);
   }
 
   /** Identifies what the database has in the fields instead of one commit's effect on a row. */

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param decidedFingerprints those of each {@link RowDifference} that the operator has decided on.
  *     No later rebaseline lists the same difference
  */
-public record RebaselineManifest(long checksum, byte[] encodedViews, List<Long> decidedFingerprints) {
+public record RebaselineManifest(
+    long checksum, byte[] encodedViews, List<Long> decidedFingerprints) {
   /** Keeps the log's entry small. A later rebaseline lists any further difference again. */
   static final int MAX_FINGERPRINT_COUNT = 50_000;
 
@@ -45,7 +46,8 @@ public record RebaselineManifest(long checksum, byte[] encodedViews, List<Long> 
     ByteWriter output = new ByteWriter();
     output.writeSignedVarLong(checksum);
     output.writeByteArray(encodedViews);
-    Codecs.writeList(output, decidedFingerprints, (value, writer) -> writer.writeSignedVarLong(value));
+    Codecs.writeList(
+        output, decidedFingerprints, (value, writer) -> writer.writeSignedVarLong(value));
     return output.toByteArray();
   }
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param logged the row according to the log, or null if it is {@link Kind#UNDELETED}
  * @param fields the fields whose logged values the database lacks
  * @param commitNumbers the commits whose effect on the row is missing
- * @param fingerprints one for each changed field, or else for the row. It covers the document, the row, the commit and what the database has instead
+ * @param fingerprints one for each changed field, or else for the row. It covers the document, the
+ *     row, the commit and what the database has instead
  */
 record RowDifference(
     Kind kind,
@@ -24,7 +25,7 @@ record RowDifference(
     @Nullable Row logged,
     List<Field> fields,
     SortedSet<Long> commitNumbers,
- List<Long> fingerprints) {
+    List<Long> fingerprints) {
   enum Kind {
     /** The database lacks a row that the log has. */
     ABSENT,
