@@ -23,6 +23,11 @@ public record CaptureState(
   public static final CaptureState INITIAL =
       new CaptureState(0, 0, 0, new byte[0], CaptureStatus.INITIAL, MirrorHead.NOT_LOADED, "");
 
+  /** Also advances the sequence number, so that no request restores the earlier freshness. */
+  public CaptureState withHead(MirrorHead newHead) {
+    return new CaptureState(sequence + 1, 0, holderId, checkpoint, status, newHead, uploadId);
+  }
+
   public CaptureState withUploadId(String newUploadId) {
     return new CaptureState(sequence, requestId, holderId, checkpoint, status, head, newUploadId);
   }

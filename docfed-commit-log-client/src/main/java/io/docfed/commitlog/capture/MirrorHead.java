@@ -7,7 +7,7 @@ import io.docfed.model.io.ByteWriter;
  * A mirror at one snapshot.
  *
  * @param freshAsOf it holds every transaction that its owner had committed by then
- * @param lastCommit its last commit up to the snapshot
+ * @param lastCommit its last commit, or that of a later definition, up to the snapshot
  * @param conditionCommit the commit that set its {@link MirrorCondition}, or 0 before its first
  *     load
  */

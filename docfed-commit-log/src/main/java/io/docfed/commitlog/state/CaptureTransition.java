@@ -8,6 +8,7 @@ import io.docfed.commitlog.capture.CaptureChunk;
 import io.docfed.commitlog.capture.CaptureLog;
 import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureState;
+import io.docfed.commitlog.capture.LeaderTime;
 import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.io.Codecs;
@@ -15,6 +16,7 @@ import io.docfed.storage.KeyValueStore;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** One entry's effect on a live source. See {@link CaptureLog} for its decisions. */
@@ -62,9 +64,7 @@ final class CaptureTransition {
     long conditionCommit = head.conditionCommit();
     if (change != null) {
       lastCommit = appender.applyAsLong(change.body());
-      put(
-          Table.appendNumber(Table.SUPERSEDED_MIRROR_HEADS.createKey(sourceName), lastCommit),
-          Codecs.encode(head::write));
+      supersedeHead(sourceName, head, lastCommit);
       if (change.condition() != null) {
         conditionCommit = lastCommit;
         put(
@@ -99,6 +99,29 @@ final class CaptureTransition {
             new MirrorHead(request.freshAsOf(), lastCommit, conditionCommit),
             keepsUpload ? current.uploadId() : ""));
     return new Decision.Accepted(lastCommit);
+  }
+
+  /**
+   * Makes every mirror stale from a new definition's commit on. It may lack that definition's rows
+   * and fields until capture, which compares the mapping, has passed a barrier under it.
+   */
+  void invalidateFreshness(long number) {
+    Map.copyOf(state.captures)
+        .forEach(
+            (sourceName, capture) -> {
+              supersedeHead(sourceName, capture.head(), number);
+              putState(
+                  sourceName,
+                  capture.withHead(
+                      new MirrorHead(
+                          LeaderTime.UNKNOWN, number, capture.head().conditionCommit())));
+            });
+  }
+
+  private void supersedeHead(String sourceName, MirrorHead head, long number) {
+    put(
+        Table.appendNumber(Table.SUPERSEDED_MIRROR_HEADS.createKey(sourceName), number),
+        Codecs.encode(head::write));
   }
 
   /** Returns the import whose chunks the record refers to, or "". */

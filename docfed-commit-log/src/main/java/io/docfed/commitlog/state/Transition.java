@@ -229,6 +229,7 @@ final class Transition {
     }
     long number = appendBulkChange(change);
     state.definitionVersion = change.version();
+    new CaptureTransition(archive, state, imports, writes).invalidateFreshness(number);
     putNumber(Table.DEFINITIONS.createKey(change.version()), number);
     return new Decision.Accepted(number);
   }

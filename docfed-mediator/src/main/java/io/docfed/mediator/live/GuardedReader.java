@@ -101,7 +101,7 @@ final class GuardedReader implements DocumentReader {
       boolean isRelevant = relevantSources.contains(source);
       String problem =
           condition.isAvailable() ? mirrors.problemsBySource().get(source.name()) : NOT_LOADED;
-      if (isRelevant && condition.isAvailable()) {
+      if (isRelevant && problem == null) {
         context
             .getFreshness()
             .recordSource(

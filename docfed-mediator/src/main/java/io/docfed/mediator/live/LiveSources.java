@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
@@ -41,6 +42,9 @@ public final class LiveSources implements SnapshotProvider {
 
   /** A request for current data waits at most this long, and not for a source that lags more. */
   private static final Duration CURRENT_DATA_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final String UNKNOWN_LAG =
+      "has not caught up with its database since the cluster's definition or the commit log's leader changed";
 
   private record ConditionKey(String sourceName, long commit) {}
 
@@ -85,7 +89,7 @@ public final class LiveSources implements SnapshotProvider {
     return number == null ? log.readSnapshot(deadline) : log.resolveSnapshot(number, deadline);
   }
 
-  /** The request has chosen an older snapshot knowingly, so no source is stale at it. */
+  /** The request has chosen an older snapshot knowingly, so a known lag is no failure. */
   @Override
   public Snapshot readSnapshot(@Nullable Long number, QueryContext context) {
     Deadline deadline = context.getDeadline();
@@ -97,9 +101,12 @@ public final class LiveSources implements SnapshotProvider {
       Snapshot snapshot = log.resolveSnapshot(number, deadline);
       Freshness.Mirrors known = freshness.findMirrors();
       if (known == null || known.snapshot() != number) {
+        Map<String, MirrorHead> heads = log.getCaptureLog().readHeads(number, deadline);
+        Map<String, MirrorHead> unverified =
+            Maps.filterValues(heads, head -> head.freshAsOf().equals(LeaderTime.UNKNOWN));
         freshness.setMirrors(
             new Freshness.Mirrors(
-                number, log.getCaptureLog().readHeads(number, deadline), Map.of()));
+                number, heads, Maps.toMap(unverified.keySet(), _ -> UNKNOWN_LAG)));
       }
       return snapshot;
     }
@@ -109,7 +116,10 @@ public final class LiveSources implements SnapshotProvider {
         : recordHead(head, _ -> true, freshness);
   }
 
-  /** After a leader change, every lag is unknown until the source's next barrier. */
+  /**
+   * After a change of the leader or the definition, every lag is unknown until the source's next
+   * barrier.
+   */
   private LogHead readComparableHead(Deadline deadline) {
     while (true) {
       LogHead head = log.readHead(deadline);
@@ -185,7 +195,7 @@ public final class LiveSources implements SnapshotProvider {
       return null;
     }
     return lagMillis == Long.MAX_VALUE
-        ? "has not reported from its database since the commit log's leader started"
+        ? UNKNOWN_LAG
         : "may lag %d s behind its database, and max_staleness is %d s"
             .formatted(Math.ceilDiv(lagMillis, 1000), limit.toSeconds());
   }

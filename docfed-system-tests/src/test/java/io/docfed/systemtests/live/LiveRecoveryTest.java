@@ -155,6 +155,40 @@ class LiveRecoveryTest {
     }
   }
 
+  @Test
+  void mirrorOfAnEarlierDefinitionAnswersNothingUntilItHasResynchronized() throws Exception {
+    OrderDatabases databases = OrderDatabases.start();
+    databases.execute("stock", "ALTER TABLE lines ADD weight int DEFAULT 2");
+    ObjectNode definition = databases.createFederation();
+    definition.remove("materialized_views");
+    definition.withObject("/sources/stock").put("max_staleness", "1h");
+    try (LiveCluster cluster = LiveCluster.start(databases, definition);
+        Connection owner = databases.getServer().connect("stock")) {
+      // The new slot waits for this transaction.
+      owner.setAutoCommit(false);
+      Sql.of("SELECT pg_current_xact_id()").execute(owner);
+      definition.withObject("/collections/lines").put("weight", "INTEGER?");
+      cluster.federation().applyDefinition(definition);
+
+      ObjectNode query =
+          ApiClient.createQuery("SELECT sum(weight) AS n FROM lines WHERE order_id = 1");
+      cluster.getClient().sendQuery(query).requireError(503, "SOURCE_STALE");
+      long snapshot =
+          cluster
+              .queryCurrent("SELECT count(*) FROM orders")
+              .requireSuccess()
+              .path("snapshot")
+              .asLong();
+      cluster
+          .getClient()
+          .sendQuery(query.deepCopy().put("snapshot", snapshot))
+          .requireError(503, "SOURCE_STALE");
+      owner.commit();
+      cluster.waitUntilState("stock", "streaming");
+      assertThat(cluster.getClient().sendQuery(query).getColumn("n")).containsExactly("6");
+    }
+  }
+
   /** The restored server has the same identity, timeline and slots, and reuses the lost LSNs. */
   @Test
   void resynchronizesAfterAFileLevelRestore() throws Exception {
