@@ -55,3 +55,45 @@ The log holds, for each source: a sequence number, the lease holder, the stream 
 - **One id in two partitions.** A new header is looked up in the other partitions at snapshot S. The log rejects the commit if that id's header was inserted after S. A header whose id is taken is withheld as an invalid row, and is checked again at each barrier. So mirrors and views never hold an id twice, except during VERIFYING, when the source is unavailable.
 - **`_version`** is the newest commit of any fragment. Views store it. Reads from sources get it from the log.
 - **Amendments** of other sources' parts conflict with a captured insert or delete of the header. Other captures conflict only with `expected_version`, `create` and `drop`.
+- **A new definition** makes every mirror's freshness unknown, and aborts the requests of the old one. See [the bug](bugs/live-mirror-after-definition-change.md).
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where reads run | a mirror | In the owner's database: no LSN describes a query's snapshot, so exact reads would need a second versioning algorithm |
+| Before-images | read from the mirror through its ordinary client, once for each batch | An overlay of unapplied batches saves a round trip, but is a second copy of the state. Capture now needs no hook in the source node |
+| The first load's consistency | short statements, and the stream on top | The slot's exported snapshot is simpler, but holds `ACCESS SHARE` for the whole load. An owner's `ALTER TABLE` would queue behind it, and all its traffic behind that |
+| Resuming a load | it starts over | Logging the stream unpublished would make it resumable, at the cost of a second kind of commit. It matters from loads of about an hour |
+| `pgoutput` protocol | 1, whole transactions | 2 streams open transactions and halves the delay of a huge one, but needs a spool for each, with aborted subtransactions |
+| Items without a header | withheld, and one bit says whether any exist | Trusting a foreign key: owners disable triggers for bulk loads. Rereading for every new header: the batch closes only after a round trip without an insert |
+| Invalid rows | checked at the mediator, before a view or a plan is chosen | In the source node: a view answers without calling it |
+| One id in two partitions | the second header is withheld | Keeping both needs the check in every query and view. The cost is that an insert waits for the other partitions' mirrors |
+| A large commit in views | their slices are built again | Opening a gap for each document needs all ids on the heap |
+| `_version` from sources | one call to the log's leader for each fetch of headers | Storing it in each mirror, also after deletes, is the way to unload the leader. Views already avoid the call |
+
+## What went wrong
+
+- The simulation found that truncating a partition's header table forgot the invalid items of a header that the same batch inserted again (L6), and that a deposed loader crashed on a mirror that its successor had filled.
+- An unknown outcome of a lease renewal first ended the session. On an overloaded machine that discarded a load after 110 s. A request without a change is now repeated instead. The simulation then found that such a request could log a new slot's position while the session kept acknowledging beyond it (L4).
+- Replacing the control connection every 2 s cost 65% of a core in PostgreSQL for 33 idle databases, mostly for new sessions. Only a probe of one query is reopened now. Its cost is not measured.
+- A commit of a million documents left a revision object for each on the mirror's heap, and wrote each in its own store transaction. `RevisionGroup` keeps the ids only: 377 MB of live heap became 90 MB, and 66 s became 33 s.
+
+## Checks
+
+`CaptureSimulation` runs the real session, lease, batch, comparison and log state machine for three sources with two competing nodes each. Owners commit and other nodes run inside every call. It loses, repeats and delays requests, drops slots, restores databases and changes rows without events. After each commit, the mirror and its invalid rows must equal the database at the logged position. It detects four injected defects: no barrier, no continuity check, no compare-and-set, and no check of other partitions. It does not model clocks, so freshness is tested only against real servers.
+
+One run on separate processes, with two replicas and a view, had 135,547 owner transactions and 6,235 checked answers. It killed, erased and paused source nodes, killed and paused log nodes, killed the mediator, crashed the database, promoted a standby and invalidated the slots, once each. No answer was torn, older than its `fresh_as_of` or beyond the bound, and the mirror equalled the database afterwards. A restored cluster resynchronized, and an absent synchronous standby made the source stale without showing its invisible transaction.
+
+## Measurements
+
+PostgreSQL 15 and all nodes shared 4 cores of a machine with a load average of 30 to 130, so these are single, noisy runs.
+
+| What | Result |
+|---|---|
+| First load of 4 million items and 1 million headers, including the start | 45 and 49 s |
+| A million items of 50,000 documents in one transaction | visible after 18 and 20 s; no failure among the other source's 1,409 searches |
+| A million headers in one transaction | visible after 33 s, and after 32 s with a heap of 256 MB |
+| An owner's commit until a query shows it, beside 2,000 transactions/s, three runs | p50 48, 62, 51 ms; p99 2,399, 340, 166 ms |
+
+The load reaches about 5,000 documents of 20 items a second, a tenth of the target. Its three steps run one after the other, each on one thread: the scan had 26% of the samples, the comparison 21%, and the embedded store's staging and segment build 42%. Scanning ranges in parallel and staging several loads at once is the next step. The cost to the owner and the searches' latency at full traffic are not measured.
