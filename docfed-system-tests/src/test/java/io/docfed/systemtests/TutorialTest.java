@@ -80,7 +80,8 @@ class TutorialTest {
 
     config.withObject("/sources").remove("south");
     cluster.runCommand("cluster", "down").requireSuccess();
-    assertThat(runUp().standardError()).contains("list it in removed_sources");
+    assertThat(runUp().standardError())
+        .contains("remove the read-only source south", "only `docfed cluster apply`");
     config.putArray("removed_sources").add("south");
     runUp().requireSuccess();
     ApiClient client = cluster.createClient(0);

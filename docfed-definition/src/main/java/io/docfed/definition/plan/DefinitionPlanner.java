@@ -97,7 +97,7 @@ public final class DefinitionPlanner {
     StepList steps = new StepList(file);
     Federation after = files.federation();
     new SchemaComparison(before.getSchema(), after.getSchema(), steps).addSteps();
-    compareSources(after, steps);
+    compareSources(file, after, steps);
     addRebaselines(rebaselinedNames, steps);
     ConfigNode activeFile = ConfigNode.parse(ClusterDefinition.FILE_NAME, active.federationText());
     compareViews(activeFile, file, after, steps);
@@ -162,13 +162,18 @@ public final class DefinitionPlanner {
         .toList();
   }
 
-  private void compareSources(Federation after, StepList steps) {
+  private void compareSources(ConfigNode file, Federation after, StepList steps) {
+    List<String> listedNames =
+        Lists.transform(file.getList("removed_sources"), ConfigNode::asString);
     for (Source removed : listRemovedSources(after)) {
       checkRequiredFieldsRemain(removed, after, steps);
       if (isEmpty(removed)) {
         steps.add(INCOMPATIBLE, "remove the empty source " + removed);
       } else if (removed.readOnly()) {
-        steps.add(INCOMPATIBLE, "remove the read-only source " + removed);
+        // An outdated file must not make later answers lack its rows, unless someone has agreed.
+        steps.add(
+            listedNames.contains(removed.name()) ? INCOMPATIBLE : DISCARDS_DATA,
+            "remove the read-only source " + removed);
       } else {
         steps.add(DISCARDS_DATA, "remove source " + removed + ", with all its rows");
       }
