@@ -72,3 +72,17 @@ The first process that finds no definition writes its files as version 1, after 
 ## Checks
 
 `ChangeSimulationTest` runs the command's state machine and the nodes' admission rule with 200 seeds, with crashes and lost and repeated messages, and catches three injected defects. `DefinitionTest` applies every kind of change while three clients amend and search through two mediators, and accepts no failed request.
+
+## Measurements
+
+Three embedded sources with one replica each and 50,000 orders, upgraded from the previous release. Two clients searched and one amended, about 35 requests a second in all. One run, on four cores of a busy machine, so the times are noisy. Each row covers the command and the two seconds after it.
+
+| Change | Requests | Failed | Slowest | Validation and switch |
+|---|--:|--:|--:|--:|
+| none | 186 | 0 | 0.11 s | |
+| add a field | 193 | 0 | 0.35 s | 0.5 s |
+| add a capability and a view | 180 | 0 | 0.38 s | 0.4 s |
+| add a source | 343 | 0 | 0.12 s | 3.1 s, with the node's start |
+| drop a field | 202 | 0 | 0.40 s | 0.5 s |
+
+Large stores and high rates were not measured. A store's reopening replays its unflushed changes, and a view over `*` is built again for each added field, so both may cost more there.

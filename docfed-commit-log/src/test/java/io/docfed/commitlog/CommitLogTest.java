@@ -370,9 +370,10 @@ class CommitLogTest {
   }
 
   @Test
-  void refusesSnapshotWithDataAtShardThatTheFederationLacks() {
-    commitUpdate(log, "a", 1, "north");
-    assertThatThrownBy(() -> log.readSnapshot(NO_DEADLINE)).hasMessageContaining("shard north");
+  void snapshotOmitsTheShardOfARemovedSource() {
+    commitUpdate(log, "a", 1, "east");
+    commitUpdate(log, "b", 2, "north");
+    assertThat(log.readSnapshot(NO_DEADLINE).lastCommitByShard()).containsExactly(1, 0);
   }
 
   private Decision commit(AmendmentBatch batch) {

@@ -114,6 +114,67 @@ class DatabaseEditTest {
 
   @Test
   void keepsVersionsWhenAMongoHeaderBecomesManaged(@TempDir Path directory) throws Exception {
+    runOnMongo(directory, this::checkKeepsVersions);
+  }
+
+  @Test
+  void renamesWidensAndDropsFieldsInPostgres() throws Exception {
+    checkSchemaChanges();
+  }
+
+  @Test
+  void renamesWidensAndDropsFieldsInMongo(@TempDir Path directory) throws Exception {
+    runOnMongo(directory, this::checkSchemaChanges);
+  }
+
+  private void checkSchemaChanges() throws Exception {
+    execute("ALTER TABLE orders ALTER placed_at SET DEFAULT now()");
+    startCluster(original, 1);
+    client.sendAmendment("orders", 1, Json.parse("{\"set\": {\"total\": 7}}")).requireSuccess();
+    ObjectNode edited = original.deepCopy();
+    edited
+        .withObject("/fields")
+        .put("amount", "DECIMAL(12,2)?")
+        .remove(List.of("total", "placed_at"));
+    edited.withObject("/sources/office").put("view", "SELECT id, state, amount FROM orders");
+    edited.putObject("renamed").put("total", "amount");
+    ObjectNode fields = edited.withObject("/sources/office/store/options/mapping/orders/fields");
+    fields.remove(List.of("total", "placed_at"));
+    fields.put("amount", "total");
+    if (edited.at("/sources/office/store/options/types/orders") instanceof ObjectNode types) {
+      types.remove("placed_at");
+      JsonNode totalType = types.remove("total");
+      if (totalType != null) {
+        types.set("amount", totalType);
+      }
+    }
+
+    federation.applyDefinition(edited);
+
+    String search =
+        "SELECT CAST(amount AS VARCHAR) AS amount FROM orders WHERE state = 'OPEN' ORDER BY id";
+    client
+        .sendAmendment("orders", 2, Json.parse("{\"set\": {\"amount\": 1234567890.25}}"))
+        .requireSuccess();
+    client.waitUntilViewsAreBuilt();
+    assertThat(client.sendQuery(search).getColumn("amount"))
+        .containsExactly("7.00", "1234567890.25");
+    federation.eraseNode(OFFICE_NODE);
+    federation.restartNodes(original, OFFICE_NODE);
+    ObjectNode sourceQuery = ApiClient.createQuery(search).put("use_views", false);
+    Polling.waitUntil("office answers", () -> client.sendQuery(sourceQuery).status() == 200);
+    assertThat(client.sendQuery(sourceQuery).getColumn("amount"))
+        .containsExactly("7.00", "1234567890.25");
+    assertThat(client.sendGet("/v1/documents/orders/1/history").requireSuccess().toString())
+        .contains("amount")
+        .doesNotContain("total", "placed_at");
+  }
+
+  private interface Check {
+    void run() throws Exception;
+  }
+
+  private void runOnMongo(Path directory, Check check) throws Exception {
     assumeTrue(MongoDatabases.isInstalled(), "mongod is not installed");
     try (PortRange ports = PortRange.reserve();
         MongoDatabases mongo = new MongoDatabases(directory, "127.0.0.1", ports.firstPort())) {
@@ -133,7 +194,7 @@ class DatabaseEditTest {
                           .formatted(id)));
         }
       }
-      checkKeepsVersions();
+      check.run();
     }
   }
 

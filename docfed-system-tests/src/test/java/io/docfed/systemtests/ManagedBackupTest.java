@@ -245,7 +245,7 @@ class ManagedBackupTest {
                 .fetchStatus()
                 .get("shop")
                 .toString()
-                .matches(".*(\"ready\"|lacks the values).*"));
+                .matches(".*(\"ready\"|restore a later).*"));
     queryOrders().requireError(503, "SOURCE_UNREACHABLE");
   }
 

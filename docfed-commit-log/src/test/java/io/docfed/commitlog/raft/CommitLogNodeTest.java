@@ -21,12 +21,14 @@ import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.commitlog.TestAmendments;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.model.Deadline;
+import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DocfedException;
 import io.docfed.model.id.DocumentId;
 import io.docfed.rpc.Peer;
@@ -80,6 +82,19 @@ class CommitLogNodeTest {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void clientOfAnEarlierDefinitionGetsNoSnapshot() {
+    Deadline deadline = Deadline.createUnlimited();
+    CommitLog earlier = cluster.connectAtVersion(1);
+    assertThat(earlier.readSnapshot(deadline).number()).isZero();
+
+    var _ = log.commitDefinition(2, new byte[1], DefinitionPrecondition.NONE, deadline);
+
+    assertThatThrownBy(() -> earlier.readSnapshot(deadline))
+        .isInstanceOf(DefinitionChangedException.class);
+    assertThat(cluster.connectAtVersion(2).readSnapshot(deadline).number()).isEqualTo(1);
   }
 
   @Test

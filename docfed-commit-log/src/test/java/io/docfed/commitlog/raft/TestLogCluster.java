@@ -9,6 +9,7 @@ import io.docfed.commitlog.TestAmendments;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.rpc.Credentials;
+import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
@@ -68,6 +69,13 @@ final class TestLogCluster implements AutoCloseable {
 
   CommitLog connect() {
     return CommitLogs.connect(TestAmendments.FEDERATION, topology, transport);
+  }
+
+  CommitLog connectAtVersion(long definitionVersion) {
+    return CommitLogs.connect(
+        TestAmendments.FEDERATION,
+        topology,
+        transport.bindTo(DefinitionBinding.of(definitionVersion)));
   }
 
   void writeBackup(Path file) throws IOException {
