@@ -37,7 +37,7 @@ class ClusterOperationsTest {
       Map<String, JsonNode> after = cluster.fetchStatus();
       assertThat(after.keySet().stream().filter(name -> !after.get(name).equals(before.get(name))))
           .as("nodes that were started")
-          .containsExactlyInAnyOrder("port-02", "mediator-1");
+          .containsExactly("port-02");
       client
           .sendAmendment("dossiers", 0, Json.parse("{\"set\": {\"port\": \"P02\"}}"))
           .requireSuccess();
@@ -62,7 +62,7 @@ class ClusterOperationsTest {
 
       federation.withObject("/fields").put("declared_value", "DECIMAL(15,3)");
       assertThat(applyFederation(cluster, federation).standardError())
-          .contains("does not fit the stored data", "declared_value");
+          .contains("its type cannot change", "declared_value");
       JsonNode dossier = client.getDocument("dossiers", 0).requireSuccess();
       assertThat(dossier.get("port").asText()).isEqualTo("P02");
       assertThat(dossier.at("/payments/0/reference").asText()).isEqualTo("R1");
