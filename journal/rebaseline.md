@@ -17,7 +17,7 @@ A file named `force-adoption` made a node replay all earlier amendments over a d
 | Step | After a crash there |
 |---|---|
 | Compare through a read-only store, and refuse or continue | Nothing has changed. |
-| Stop the node, and reset the side tables. PostgreSQL checks the rows and renews the guards in the same transaction | The database is a released one with guards. The node refuses it, unless it has exactly the rows that the log continues from. MongoDB's reset is not atomic, so it marks the state first. |
+| Stop the node, and reset the side tables. PostgreSQL checks the rows and renews the guards in the same transaction | The journal records the reset, and the node [refuses the database](bugs/released-database-is-replayed.md) until a later baseline. MongoDB's reset is not atomic, so it marks the state first. |
 | Compare again under the guard, and export | The same. |
 | Record a replaced mapping, with a fence | Each shard without a baseline after that fence refuses to answer. |
 | Commit the baseline, if the shard's last commit is still the compared one | Every replica, this one included, passes it by invariant 3. |

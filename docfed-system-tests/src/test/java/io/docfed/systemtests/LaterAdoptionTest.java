@@ -61,12 +61,12 @@ class LaterAdoptionTest {
 
       startOnDatabase(federation, "without_note");
       waitForStatus(federation, "lacks the values");
-      for (String database : List.of("complete", "unadopted")) {
-        startOnDatabase(federation, database);
-        assertThat(queryColumn(federation, "clerk"))
-            .containsExactly("ann", "ann", "ann", "ann", "null");
-        assertThat(queryColumn(federation, "reference")).containsExactly("new", "2", "3", "4", "5");
-      }
+      startOnDatabase(federation, "complete");
+      assertThat(queryColumn(federation, "clerk"))
+          .containsExactly("ann", "ann", "ann", "ann", "null");
+      assertThat(queryColumn(federation, "reference")).containsExactly("new", "2", "3", "4", "5");
+      startOnDatabase(federation, "unadopted");
+      waitForStatus(federation, "no record of their adoption");
 
       startOnDatabase(federation, "without_note");
       waitForStatus(federation, "lacks the values");

@@ -91,11 +91,8 @@ class RebaselineReplicaTest {
       new Rebaselines(federation, config).acceptAndRestart(FIRST);
     }
     waitForRefusal(SECOND, "lacks the rows");
-    amendReference(3, "last");
     List<String> expected = queryOrders();
-    assertThat(expected)
-        .map(row -> row.split(" ", -1)[0])
-        .containsExactly("own", "own", "last", "4");
+    assertThat(expected).map(row -> row.split(" ", -1)[0]).containsExactly("own", "own", "3", "4");
 
     // No amendment is replayed into the database that the log began with.
     startOnDatabase("initial");
@@ -115,6 +112,12 @@ class RebaselineReplicaTest {
       federation.stopNode(FIRST);
       assertThat(queryOrders()).as(database).isEqualTo(expected);
     }
+
+    // After an amendment, the same rows without side tables may be their owner's.
+    amendReference(3, "last");
+    server.execute("equal", "DROP SCHEMA docfed CASCADE");
+    startOnDatabase("equal");
+    waitForRefusal(SECOND, "no record of their adoption");
   }
 
   @Test

@@ -214,6 +214,44 @@ class RebaselineTest {
           .startsWith("5: the header has another state");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaysNothingIntoAReleasedDatabaseWithTheAdoptedRows(boolean isRebaselineInterrupted)
+        throws Exception {
+      startFederation();
+      commitAmendment(2, "{drop: true}");
+      federation.eraseNode(NODE);
+      dropOrders();
+      createOrders("", INITIAL_STATES);
+      String rows = dumpRows();
+      if (isRebaselineInterrupted) {
+        assertThatThrownBy(
+                () ->
+                    new Rebaselines(federation, config)
+                        .accept(
+                            NODE,
+                            _ -> {
+                              throw new IllegalStateException("killed");
+                            }))
+            .hasMessage("killed");
+      }
+
+      federation.startNode(NODE, config);
+      Polling.waitUntil(
+          "the node has refused or changed its database",
+          () ->
+              !dumpRows().equals(rows)
+                  || federation
+                      .getClient(0)
+                      .listUnreadySourceNodes()
+                      .toString()
+                      .contains("source rebaseline"));
+
+      assertThat(dumpRows()).isEqualTo(rows);
+      assertThat(acceptDatabase().listDifferences()).hasSize(1);
+      assertThat(queryOrders()).hasSize(3);
+    }
+
     @Test
     void raisesEveryVersionAndExpiresEarlierSnapshots() throws Exception {
       startFederation();

@@ -72,6 +72,10 @@ public final class NodeState {
     this.firstSnapshot = firstSnapshot;
   }
 
+  public String getNodeName() {
+    return nodeName;
+  }
+
   public StateAndReason getCurrent() {
     StateAndReason observed = current;
     Progress observedProgress = progress;

@@ -18,6 +18,7 @@ import io.docfed.source.node.baseline.AdoptionCommits;
 import io.docfed.source.node.baseline.AdoptionPoll;
 import io.docfed.source.node.baseline.ExternalRows;
 import io.docfed.source.node.rebaseline.ReplacedRows;
+import io.docfed.source.node.rebaseline.ReplayGuard;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.node.transfer.ReplicaCopier;
 import java.io.IOException;
@@ -42,6 +43,7 @@ final class ReplicaBootstrapper {
   private final ExternalRows externalRows;
   private final CommitApplier applier;
   private final ReplicaCopier copier;
+  private final ReplayGuard replayGuard;
 
   /** The results of the last {@link #verifyPosition}. */
   private @Nullable Snapshot verifiedHead;
@@ -61,6 +63,7 @@ final class ReplicaBootstrapper {
     this.externalRows = externalRows;
     this.applier = applier;
     this.copier = copier;
+    replayGuard = new ReplayGuard(context, externalRows);
   }
 
   Snapshot getVerifiedHead() {
@@ -97,6 +100,11 @@ final class ReplicaBootstrapper {
 
   ReplicaEvent matchBaseline() {
     Commit.Baseline baseline = Objects.requireNonNull(lastBaseline);
+    StatusReason refusal =
+        replayGuard.findRefusal(baseline.position(), getVerifiedHead().getLastCommit(shard));
+    if (refusal != null) {
+      return new ReplicaEvent.Refused(refusal);
+    }
     long number = baseline.getNumber();
     StatusReason scanning =
         Code.ADOPTING.withMessage("it is comparing its rows with those of commit " + number);
@@ -111,6 +119,10 @@ final class ReplicaBootstrapper {
   }
 
   ReplicaEvent matchInitialRows(long lastCommit) {
+    StatusReason replayRefusal = replayGuard.findRefusal(LogPosition.START, lastCommit);
+    if (replayRefusal != null) {
+      return new ReplicaEvent.Refused(replayRefusal);
+    }
     boolean canTakeCopy =
         !externalRows.poll().isOnlyReplica()
             && shard.source().store().getProperties().hasExternalDatabase()
@@ -144,6 +156,9 @@ final class ReplicaBootstrapper {
     Adoption adoption = externalRows.adoption();
     Adoption.Result result = adoption.compareRows(lastCommit, recordsIfAbsent);
     externalRows.replicaComparison().setAdoptionResult(result);
+    if (recordsIfAbsent && result == Adoption.Result.ACCEPTED) {
+      replayGuard.recordAcceptance();
+    }
     return switch (result) {
       case ACCEPTED -> new ReplicaEvent.Succeeded();
       case NEEDS_COPY -> new ReplicaEvent.CopyNeeded(lastCommit, "adopted from its database");

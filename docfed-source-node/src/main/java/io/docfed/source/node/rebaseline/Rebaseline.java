@@ -1,5 +1,7 @@
 package io.docfed.source.node.rebaseline;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
@@ -139,7 +141,13 @@ public final class Rebaseline {
     long lostCommit = findLostCommit();
     try (ShardStorage storage = new ShardStorage(schema, shard, directory)) {
       provider.resetSideState(
-          schema, shard, Map.of(LOST_COMMIT_KEY, Longs.toByteArray(lostCommit)));
+          schema,
+          shard,
+          Map.of(
+              LOST_COMMIT_KEY,
+              Longs.toByteArray(lostCommit),
+              ReplayGuard.RESET_KEY,
+              Long.toString(log.readSnapshot(deadline).getLastCommit(shard)).getBytes(UTF_8)));
       storage.deleteStore();
       storage.reopen();
       Store store = storage.call(data -> data.store);

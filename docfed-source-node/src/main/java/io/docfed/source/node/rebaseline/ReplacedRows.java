@@ -181,7 +181,8 @@ public final class ReplacedRows {
         baseline.getNumber(),
         List.of(),
         Adoption.addCopyMarker(
-            ShardData.advanceTo(baseline.position(), List.of(Rebaseline.LOST_COMMIT_KEY))));
+            ShardData.advanceTo(
+                baseline.position(), List.of(Rebaseline.LOST_COMMIT_KEY, ReplayGuard.RESET_KEY))));
     data.store.sync();
   }
 
