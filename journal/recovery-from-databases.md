@@ -48,7 +48,7 @@ Without a backup, the new log starts with an open gap, like a restored one. A lo
 
 A script killed all nodes under eight concurrent writers, four times. Three runs had doubts, of which one had two torn documents and one had two lost amendments. The report named all four documents, among at most eight. The fourth run had stopped its writers first, and had no doubt. No table changed.
 
-A model tester then found three mistakes of the first version. It overwrote an embedded store that had survived with later commits. It compared only the shards of the federation file, which may be the backup's. And a run that continued an interrupted one ignored `--from`. Each is now a refusal.
+A model tester then found three mistakes of the first version. It overwrote an embedded store that had survived with later commits. It compared only the shards of the federation file, which may be the backup's. And a run that continued an interrupted one ignored `--from`. Each is now a refusal. In a second pass, the backup's mapping read a database that a later rebaseline had given another unit, a hundred times too large. The mapping that a database records is now compared too.
 
 ## Not done
 

@@ -209,6 +209,7 @@ class RecoveryTest {
     startCluster();
     cluster.runCommand("backup", "--output", backup).requireSuccess();
     importOrder();
+    addPayment(1, 1);
     readOrders();
     cluster.runCommand("cluster", "down").requireSuccess();
     for (int number = 1; number <= 3; number++) {
@@ -220,10 +221,15 @@ class RecoveryTest {
     MoreFiles.deleteRecursively(cluster.getDataDirectory());
     federation.withObject("/sources").remove("archive");
     federation.withObject("/collections").remove("notes");
+    federation
+        .withObject("/sources/treasury/store/options/mapping/payments/fields/amount")
+        .put("unit", 10);
     Path outdated = Files.writeString(cluster.resolvePath("outdated.yaml"), federation.toString());
     String port = Integer.toString(cluster.getFirstPort());
     assertThat(runFailing("recover", "--config", outdated.toString(), "--port", port))
-        .contains("together with archive, which the federation file lacks");
+        .contains(
+            "together with archive, which the federation file lacks",
+            "treasury: its database was written with another mapping");
 
     assertThat(runFailing("recover", "--from", backup)).contains("edited after the backup");
 

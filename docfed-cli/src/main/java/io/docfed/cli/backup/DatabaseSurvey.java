@@ -12,6 +12,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Topology;
+import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.recovery.AgreementCheck;
 import io.docfed.source.node.recovery.DatabaseState;
 import io.docfed.source.node.recovery.Doubt;
@@ -209,6 +210,11 @@ final class DatabaseSurvey {
     checkSharedShardsExist(state);
     comparedNames.add(name);
     boolean isNewer = state.isNewerThan(log);
+    if (isNewer && StoredMapping.differsFromDatabase(schema, shard)) {
+      addDoubt(
+          name,
+          "its database was written with another mapping than the federation file has, so all its values may read differently; use the latest mapping");
+    }
     if (isNewer) {
       result.rebaselinedNodes().addAll(localNodes);
     } else if (isEmpty && hasBackup) {
@@ -236,7 +242,7 @@ final class DatabaseSurvey {
               if (!shardNames.contains(otherName) && !log.containsPosition(position)) {
                 addDoubt(
                     state.shardName(),
-                    "it has changed in commit %d together with %s, which the federation file lacks; use the latest one"
+                    "it has changed in commit %d together with %s, which the federation file lacks; if that source was added after the backup, accept this, release its database, and apply the edit again"
                         .formatted(position.number(), otherName));
               }
             });

@@ -3,6 +3,7 @@ package io.docfed.source.node.definition;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.node.baseline.Adoption;
+import io.docfed.source.node.baseline.MappingChange;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
@@ -30,6 +31,13 @@ public final class StoredMapping {
   static @Nullable SourceDefinition read(Schema schema, Shard shard) {
     byte[] encoded = readJournalRecord(schema, shard, JOURNAL_KEY);
     return encoded == null ? null : SourceDefinition.decode(encoded);
+  }
+
+  /** Returns whether the database was last written with another mapping than the shard has. */
+  public static boolean differsFromDatabase(Schema schema, Shard shard) {
+    SourceDefinition stored = read(schema, shard);
+    return stored != null
+        && MappingChange.exists(stored, SourceDefinition.of(schema, shard.source()));
   }
 
   /** Returns false for a new or released database, which replays the whole log. */
