@@ -74,3 +74,14 @@ Where the gap is widest:
 1. The sources use 8 ms for about 1 ms of work. How much of that is idle polling was not separated.
 2. A `lookup` makes 17 calls for one dossier, because a search by `mrn` asks all 30 view shards. Those are a fifth of all calls.
 3. `top_value` sets the p99 here too: its median is 29 ms, and it is 4% of the searches.
+
+## The small size, before any speed work
+
+3 million dossiers, 16 cores shared with the driver, seed 52811, runs of 20 s, alternating. The second build has typed commits, the definition in the log, the operator tree and live sources. No answer was wrong.
+
+| | p99 ms at 1,500/s | CPU ms | p99 ms at 7,000/s | CPU ms |
+|---|---|---|---|---|
+| c32f41a6 | 8.9, 8.5, 8.4 | 3.41, 3.16, 3.19 | 2,600 misses, 28.6, 44.5 | 1.60, 1.53, 1.58 |
+| 5b1f43f9 | 8.3, 8.7, 9.3 | 3.14, 3.25, 3.43 | 32.8, 39.4, 37.6 | 1.57, 1.61, 1.58 |
+
+The builds do not differ beyond their own spread. A start takes 21 to 24 s, against 17 to 21.
