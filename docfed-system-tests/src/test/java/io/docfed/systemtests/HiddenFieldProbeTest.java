@@ -52,6 +52,15 @@ class HiddenFieldProbeTest {
       INSERT INTO lines VALUES (1, 1, 50);
       CREATE FUNCTION get_credit(bigint) RETURNS bigint LANGUAGE sql STABLE
         AS 'SELECT "Credit" FROM public.orders WHERE id = $1';
+      CREATE FUNCTION is_affordable(bigint, bigint) RETURNS boolean LANGUAGE sql IMMUTABLE
+        AS 'SELECT $2 <= "Credit" FROM public.orders WHERE id = $1';
+      CREATE OPERATOR <<< (FUNCTION = is_affordable, LEFTARG = bigint, RIGHTARG = bigint);
+      CREATE DOMAIN affordable AS bigint CHECK (is_affordable(1, VALUE));
+      CREATE DOMAIN nested_affordable AS affordable;
+      ALTER TABLE orders ADD UNIQUE (id, amount);
+      CREATE TABLE invoices (id bigint, price bigint, UNIQUE (id, price));
+      CREATE TABLE payments (id bigint, price bigint, FOREIGN KEY (id, price) REFERENCES invoices (id, price) ON UPDATE CASCADE);
+      CREATE TABLE remarks (id bigint REFERENCES orders ON UPDATE CASCADE ON DELETE CASCADE, n integer, PRIMARY KEY (id, n));
       CREATE FUNCTION check_price() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         IF NEW.price > public.get_credit(NEW.id) THEN RAISE 'too high'; END IF; RETURN NEW; END $$""";
 
@@ -88,6 +97,13 @@ class HiddenFieldProbeTest {
           lines.probe  | ALTER TABLE lines ADD CONSTRAINT probe FOREIGN KEY (price) REFERENCES orders ("Credit") | ALTER TABLE lines DROP CONSTRAINT probe
           lines.probe  | ALTER TABLE lines ADD CONSTRAINT probe CHECK (price <= get_credit(id)) | ALTER TABLE lines DROP CONSTRAINT probe
           lines.probe  | CREATE TRIGGER probe BEFORE UPDATE ON lines FOR EACH ROW EXECUTE FUNCTION check_price() | DROP TRIGGER probe ON lines
+          orders.probe | CREATE INDEX probe ON orders (id) WHERE 1 / ("Credit" - amount) > 0 | DROP INDEX probe
+          lines.probe  | ALTER TABLE lines ADD CONSTRAINT probe CHECK (is_affordable(id, price)) | ALTER TABLE lines DROP CONSTRAINT probe
+          lines.probe  | ALTER TABLE lines ADD CONSTRAINT probe CHECK (id <<< price) | ALTER TABLE lines DROP CONSTRAINT probe
+          lines.probe  | ALTER TABLE lines ADD CONSTRAINT probe CHECK (price::affordable > 0) | ALTER TABLE lines DROP CONSTRAINT probe
+          lines.probe  | CREATE INDEX probe ON lines (is_affordable(id, price)) | DROP INDEX probe
+          lines.probe  | ALTER TABLE lines ADD probe boolean DEFAULT is_affordable(1, 50) | ALTER TABLE lines DROP probe
+          lines.probe  | ALTER TABLE lines ADD probe nested_affordable[] | ALTER TABLE lines DROP probe
           """)
   void refusesWriteThatARuleComparesWithAHiddenField(String rule, String ddl, String undoDdl)
       throws Exception {
@@ -101,6 +117,40 @@ class HiddenFieldProbeTest {
       executeSql(undoDdl);
     }
     sendPreview(officer, 1, format.formatted(51)).requireSuccess();
+  }
+
+  /** The foreign key leads from orders to invoices, and another from there to payments. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          invoices | UPDATE CASCADE     | CREATE TRIGGER probe BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION check_price() | DROP TRIGGER probe ON invoices
+          invoices | DELETE CASCADE     | CREATE TRIGGER probe BEFORE DELETE ON invoices FOR EACH ROW EXECUTE FUNCTION check_price() | DROP TRIGGER probe ON invoices
+          payments | UPDATE SET NULL    | CREATE TRIGGER probe BEFORE UPDATE ON payments FOR EACH ROW EXECUTE FUNCTION check_price() | DROP TRIGGER probe ON payments
+          invoices | UPDATE SET DEFAULT | ALTER TABLE invoices ADD CONSTRAINT probe CHECK (price <= get_credit(id)) | ALTER TABLE invoices DROP CONSTRAINT probe
+          payments | UPDATE CASCADE     | ALTER TABLE payments ADD CONSTRAINT probe FOREIGN KEY (price) REFERENCES orders ("Credit") | ALTER TABLE payments DROP CONSTRAINT probe
+          """)
+  void refusesWriteThatCascadesToARule(String table, String action, String ddl, String undoDdl)
+      throws Exception {
+    ObjectNode policy = parseYaml(POLICY);
+    policy
+        .putArray("trusted_rules")
+        .add("invoices.invoices_id_price_key")
+        .add("payments.payments_id_price_fkey");
+    ApiClient user =
+        federation.getClient(0).defineUser("cara" + Integer.toHexString(ddl.hashCode()), policy);
+    executeSql(
+        "%s; ALTER TABLE invoices ADD CONSTRAINT link FOREIGN KEY (id, price) REFERENCES orders (id, amount) ON %s"
+            .formatted(ddl, action));
+    try {
+      assertIndistinguishable(user, SET_AMOUNT, table + ".probe");
+      if (action.startsWith("UPDATE")) {
+        sendPreview(user, 1, "{set: {note: unreferenced}}").requireSuccess();
+      }
+    } finally {
+      executeSql(undoDdl + "; ALTER TABLE invoices DROP CONSTRAINT link");
+    }
   }
 
   @Test
