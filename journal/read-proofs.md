@@ -20,7 +20,7 @@ The guess also failed queries whose answer was right, after up to 500 reads.
 - **C2** Each row is one state of that row, from after the query began.
 - **C3** The fragments of one document at one source are from one state, and so are the conditions that select it.
 
-Two items of one collection that arrive on different pages of a keyset cursor, or are separate documents of a standalone MongoDB, satisfy C1 and C2 each, but may be from different states. Refusing that would refuse every keyset cursor. `paging.version` or a replica set removes the limit.
+Two items of one collection that arrive on different pages of a keyset cursor, or are separate documents of a standalone MongoDB, satisfy C1 and C2 each, but may be from different states. Refusing that would refuse every keyset cursor. `paging.version`, a document version or a replica set removes the limit.
 
 ## Rules
 
@@ -31,8 +31,8 @@ A read that no rule covers throws `UnprovenReadException`. Its client gets `SOUR
 | Proof | Why no row is skipped |
 |---|---|
 | One response | There is no boundary. |
-| Overlap: a page starts with the last record of the page before | One response shows that the records are adjacent. This needs an order in which records keep their relative positions. It serves offsets, also within links. |
-| Keyset cursor: `stable_cursor`, or a link whose `after`, `before` or `since` parameter is the last record's id or key | The position is a value, which other records cannot move. |
+| Overlap: a page starts with the last record of the page before | One response shows that the records are adjacent. This needs an order in which records keep their relative positions, which `stable_order` or `monotonic` declares. It serves offsets, also within links. |
+| Keyset cursor: `stable_cursor` | The position is a value, which other records cannot move. |
 | `paging.version` is equal in all pages | All pages are from one state. |
 | `monotonic`, and the previous page is unchanged after the next was read | If records are only added at the end, a deletion cannot be undone, so an unchanged page shows that none happened. If none is removed, records only move to later pages. A filter on a mutable field voids both facts. |
 
@@ -53,6 +53,8 @@ A *record group* is the fragments that one response or one MongoDB document hold
 | All fragments are in one group | one |
 | Only one group can change, because the others, or the header fields that are read, are declared immutable | the header's existence, each group, the existence again |
 | A document version, which never recurs | the version, each group, the version again |
+
+A collection whose endpoint is paged is read between two versions even if it is the only group, provided that documents have versions.
 
 A document whose existence or version differs is read again, up to ten times. This is a sequence lock, not a comparison of contents. The existence test assumes that an id is not deleted and created again within one fetch.
 

@@ -48,7 +48,9 @@ final class FetchScan implements AutoCloseable {
   static FetchResult execute(CheckedScanner scanner, Subquery.Fetch fetch) {
     RecordScanner records = scanner.getUncheckedScanner().findRecordScanner();
     IdList ids = selectIds(scanner, fetch);
-    return records == null || fetch.projections().size() <= 1
+    return records == null
+            || (fetch.projections().size() <= 1
+                && !records.getLayout().needsVersionsAcrossPages(fetch.projections()))
         ? readSeparately(scanner, fetch, ids)
         : new ProvenFetch(scanner, records, fetch).execute(ids);
   }
@@ -71,7 +73,7 @@ final class FetchScan implements AutoCloseable {
         ids,
         projection.fields(),
         false,
-        fetch.afterKey(),
+        projection.getFragment().isHeader() ? null : fetch.afterKey(),
         PAGE_ROW_COUNT);
   }
 

@@ -6,9 +6,11 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Column;
+import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Output;
+import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import java.math.BigInteger;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +127,24 @@ final class FindScan {
     return IdList.copyOf(best.stream().map(Candidate::id).toList());
   }
 
+  /** Passes on the matching items, from one state of each document if its version can prove it. */
+  private void forEachItem(Atom atom, IdList ids, List<Field> fields, Consumer<ScannedRow> action) {
+    RecordScanner records = scanner.getUncheckedScanner().findRecordScanner();
+    RowProjection items = new RowProjection(atom, fields, Integer.MAX_VALUE);
+    if (records == null || !records.getLayout().needsVersionsAcrossPages(List.of(items))) {
+      scanner.forEachRow(atom, ids, fields, action);
+      return;
+    }
+    for (IdList batch : ids.partition(scanner.getBatchSize())) {
+      Subquery.Fetch fetch = new Subquery.Fetch(batch, List.of(items), null, Integer.MAX_VALUE);
+      FetchResult result = new ProvenFetch(scanner, records, fetch).execute(batch);
+      for (int i = 0; i < result.getIds().size(); i++) {
+        DocumentId id = result.getIds().get(i);
+        result.readRows(i, 0, items).forEach(row -> action.accept(new ScannedRow(id, row)));
+      }
+    }
+  }
+
   private Column readColumn(Output output, IdList ids) {
     @Nullable Object[] values = new Object[ids.size()];
     switch (output) {
@@ -135,12 +156,12 @@ final class FindScan {
               row -> values[ids.indexOf(row.id())] = row.row().get(field));
       case Output.ItemCount(Atom atom) -> {
         long[] counts = new long[ids.size()];
-        scanner.forEachRow(atom, ids, List.of(), row -> counts[ids.indexOf(row.id())]++);
+        forEachItem(atom, ids, List.of(), row -> counts[ids.indexOf(row.id())]++);
         return new Column(counts);
       }
       case Output.ItemSum(Atom atom, Field field) -> {
         Map<DocumentId, BigInteger> sums = new HashMap<>();
-        scanner.forEachRow(
+        forEachItem(
             atom,
             ids,
             List.of(field),

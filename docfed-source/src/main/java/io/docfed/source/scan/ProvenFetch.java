@@ -24,9 +24,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Answers a fetch of several projections from a source without snapshots, with one state of each
- * document. One record group needs one read. Several groups are read between two reads of each
- * document's version, or of its existence if only one group can change.
+ * Answers a fetch from a source without snapshots, with one state of each document. One record
+ * group needs one read. Several groups are read between two reads of each document's version, or of
+ * its existence if only one group can change. So is a paged group, if documents have versions.
  */
 final class ProvenFetch {
   /** How often a document is read whose version or existence changes during each read. */
@@ -64,7 +64,8 @@ final class ProvenFetch {
     if (testsHeaderSelection) {
       projections.add(RecordLayout.createTest(Atom.of(firstFragment)));
     }
-    needsVersions = layout.hasSeveralMutableGroups(projections);
+    needsVersions =
+        layout.hasSeveralMutableGroups(projections) || layout.needsVersionsAcrossPages(projections);
     if (needsVersions && !layout.hasDocumentVersions()) {
       throw layout.createRefusal(projections);
     }
@@ -93,7 +94,7 @@ final class ProvenFetch {
                 projection -> layout.getGroup(projection.getFragment()))
             .asMap()
             .values();
-    if (groups.size() == 1 || !firstFragment.isHeader()) {
+    if ((groups.size() == 1 && !needsVersions) || !firstFragment.isHeader()) {
       return readGroups(groups, ids, maxBytes);
     }
     Map<DocumentId, List<Block>> confirmed = new HashMap<>();

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * state. journal/read-proofs.md has the rules.
  *
  * @param groupByFragment equal for the fragments that one read of a record returns together
+ * @param pagedFragments those whose rows of one document may arrive in several responses
  * @param immutableFragments those whose rows never change while their document exists
  * @param immutableFields those that never change while their row exists
  * @param hasDocumentVersions whether each change of a document gives it a version that it never had
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 public record RecordLayout(
     Source source,
     Map<Fragment, ?> groupByFragment,
+    Set<Fragment> pagedFragments,
     Set<Fragment> immutableFragments,
     Set<Field> immutableFields,
     boolean hasDocumentVersions,
@@ -70,6 +72,12 @@ public record RecordLayout(
 
   boolean hasSeveralMutableGroups(Collection<RowProjection> projections) {
     return listMutableFragments(projections).map(this::getGroup).distinct().count() > 1;
+  }
+
+  /** Returns whether document versions can and must tie the pages of a projection to one state. */
+  boolean needsVersionsAcrossPages(Collection<RowProjection> projections) {
+    return hasDocumentVersions
+        && listMutableFragments(projections).anyMatch(pagedFragments::contains);
   }
 
   UnprovenReadException createRefusal(Collection<RowProjection> projections) {

@@ -17,9 +17,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Where a service offers one fragment, and how its responses hold the rows. */
@@ -212,19 +210,6 @@ final class Endpoint {
     return array.isNull()
         ? List.of()
         : listObjects(array, items).stream().map(item -> readRow(id, item, scan)).toList();
-  }
-
-  /** Returns the text of the record's id or item key, which a keyset cursor may repeat. */
-  Set<String> listKeyTexts(JsonNode record) {
-    List<FieldMapping> keys =
-        mapping.getFragment().isHeader() || items != null
-            ? List.of(mapping.identity())
-            : List.of(mapping.identity(), mapping.fields().getFirst());
-    return keys.stream()
-        .map(field -> findProperty(record, field))
-        .filter(value -> value.isTextual() || value.isNumber())
-        .map(ServiceClient::formatScalar)
-        .collect(Collectors.toSet());
   }
 
   /** Returns a row of {@link #readRows} without its unconverted values. */

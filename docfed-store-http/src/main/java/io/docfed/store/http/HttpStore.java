@@ -87,11 +87,15 @@ final class HttpStore extends ScanningStore {
 
   private static RecordLayout createLayout(Source source, List<Endpoint> endpoints) {
     Map<Fragment, Object> groupByFragment = new HashMap<>();
+    Set<Fragment> pagedFragments = new HashSet<>();
     Set<Fragment> immutableFragments = new HashSet<>();
     Set<Field> immutableFields = new HashSet<>();
     for (Endpoint endpoint : endpoints) {
       Fragment fragment = endpoint.getMapping().getFragment();
       groupByFragment.put(fragment, endpoint.getResponseGroup());
+      if (!fragment.isHeader() && endpoint.getPaging().maySpanStates()) {
+        pagedFragments.add(fragment);
+      }
       if (endpoint.getPlanner().hasImmutableRows()) {
         immutableFragments.add(fragment);
       }
@@ -101,6 +105,7 @@ final class HttpStore extends ScanningStore {
     return new RecordLayout(
         source,
         groupByFragment,
+        pagedFragments,
         immutableFragments,
         immutableFields,
         hasVersions,
@@ -142,7 +147,7 @@ final class HttpStore extends ScanningStore {
       Fragment fragment = endpoint.getMapping().getFragment();
       if (endpoint.getPaging().lacksProof()) {
         warnings.add(
-            "queries fail if a list of endpoints.%s has several pages, unless its links hold an offset or the last key; %s"
+            "queries fail if a list of endpoints.%s has several pages; %s"
                 .formatted(fragment, PageReader.PAGING_REMEDY));
       }
       for (Field field : endpoint.getPlanner().listMutableBindings()) {

@@ -3,22 +3,17 @@ package io.docfed.store.http;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.net.URI;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes an offset or a key in the URL that a link or a cursor gives for the next page. */
+/** Recognizes an offset in the URL that a link or a cursor gives for the next page. */
 final class LinkPositions {
   private static final Pattern INTEGER_PARAMETER =
       Pattern.compile("[?&]([^?&=]+)=(\\d{1,18})(?=[&#]|$)");
   private static final Pattern PAGE_SIZE_NAME =
       Pattern.compile("(?i)limit|size|count|length|per_?page|top|take|rows|max");
-
-  private static final Pattern KEYSET_NAME = Pattern.compile("(?i)after|before|since");
 
   /** A parameter whose value is the number of records read, plus base. */
   private record Offset(String name, long base) {}
@@ -58,22 +53,6 @@ final class LinkPositions {
     recognizedOffset = offset;
     return URI.create(
         text.substring(0, parameter.start(2)) + (value - 1) + text.substring(parameter.end()));
-  }
-
-  /**
-   * Returns whether the URL asks for the records that follow the last one read: its parameter is
-   * named like {@code after}, and has one of lastKeys as its value.
-   */
-  boolean followsKey(URI url, Set<String> lastKeys) {
-    return Splitter.on('&')
-        .splitToStream(Strings.nullToEmpty(url.getRawQuery()))
-        .filter(parameter -> !firstParameters.contains(parameter))
-        .map(parameter -> parameter.split("=", 2))
-        .anyMatch(
-            pair ->
-                pair.length == 2
-                    && KEYSET_NAME.matcher(pair[0]).find()
-                    && lastKeys.contains(URLDecoder.decode(pair[1], StandardCharsets.UTF_8)));
   }
 
   private boolean isOffset(MatchResult parameter, long recordCount) {

@@ -26,14 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With offsets or page numbers, which a cursor or link may hold too, deleting an earlier record
  * moves a later one to a page that was already read. So each page needs a proof that it follows the
- * one before: an equal list version, a keyset cursor, an overlap of one record, or an unchanged
- * previous page of a monotonic list. A proof that fails ends the attempt, and a page without one is
- * refused. journal/read-proofs.md explains each.
+ * one before: an equal list version, a keyset cursor, an overlap of one record in a stable order,
+ * or an unchanged previous page of a monotonic list. A proof that fails ends the attempt, and a
+ * page without one is refused. journal/read-proofs.md explains each.
  */
 final class PageReader {
-  /** What to change if the pages of a cursor or link have no proof. */
+  /** What to change if the pages of a list have no proof. */
   static final String PAGING_REMEDY =
-      "set paging.stable_cursor: true if the cursor holds a key, paging.version or paging.version_header if the list has a version, or paging.monotonic: true if records are only appended";
+      "set paging.stable_order: true if the position is an offset and no update reorders the records, paging.stable_cursor: true if it is a cursor that holds a key, paging.version or paging.version_header if the list has a version, or paging.monotonic: true if records are only appended";
 
   /** Ends a service that keeps sending new cursors with empty pages. */
   private static final int MAX_EMPTY_PAGES = 1000;
@@ -120,7 +120,9 @@ final class PageReader {
       if (paging.version() != null) {
         isAdjacent = versions.size() == 1;
       } else if (overlap > 0) {
-        isAdjacent = page.startsWithLastRecordOf(previous);
+        isAdjacent =
+            page.startsWithLastRecordOf(previous)
+                && (paging.hasStableOrder() || isOnlyPage(previous, page));
       } else if (page.isEmpty() && (previousIsOverlapOnly || isEvidentlyLast(previous, first))) {
         isAdjacent = true;
       } else if (page.isEmpty() && isOffset) {
@@ -138,6 +140,26 @@ final class PageReader {
       previousIsOverlapOnly = overlap > 0 && page.entries().size() == 1;
     }
     return true;
+  }
+
+  /**
+   * Without a stable order, an overlap proves no adjacency, so the list must end with its first
+   * page. Returns false if that page has changed, and refuses a list that has further records.
+   */
+  private boolean isOnlyPage(ParsedPage first, ParsedPage overlapping) {
+    if (!isUnchanged(first)) {
+      return false;
+    }
+    if (overlapping.entries().size() > 1) {
+      throw createPagingRefusal();
+    }
+    return true;
+  }
+
+  private DocfedException createPagingRefusal() {
+    return client.createRefusal(
+        "a list of %s has several pages, and a deletion or an update could move a record between them; %s"
+            .formatted(fragment, PAGING_REMEDY));
   }
 
   /** Returns whether the page's own response shows that no record followed it. */
@@ -163,7 +185,8 @@ final class PageReader {
       paging.checkOnlyPage(client, fragment, first.response(), first.entries().size());
     }
     ParsedPage previous = first;
-    boolean triesOverlap = !paging.hasStableCursor() && paging.version() == null;
+    boolean triesOverlap =
+        paging.hasStableOrder() && !paging.hasStableCursor() && paging.version() == null;
     boolean hasOverlapped = false;
     LinkPositions positions = new LinkPositions(first.response().url());
     while (url != null) {
@@ -190,7 +213,7 @@ final class PageReader {
           throw client.createError(
               "the service repeats a page of " + fragment + "; check the paging parameter");
         }
-        if (!followsLink(previous, url, positions)) {
+        if (!followsLink(previous)) {
           return false;
         }
         addEntries(page, page.entries());
@@ -202,21 +225,16 @@ final class PageReader {
     return true;
   }
 
-  /** Returns whether the page that was just read from url continues previous without a gap. */
-  private boolean followsLink(ParsedPage previous, URI url, LinkPositions positions) {
+  /** Returns whether the page that was just read continues previous without a gap. */
+  private boolean followsLink(ParsedPage previous) {
     if (paging.version() != null) {
       return versions.size() == 1;
     }
-    if (paging.hasStableCursor()
-        || (!previous.isEmpty()
-            && positions.followsKey(
-                url, endpoint.listKeyTexts(previous.entries().getLast().record())))) {
+    if (paging.hasStableCursor()) {
       return true;
     }
     if (!paging.isMonotonic()) {
-      throw client.createRefusal(
-          "a list of %s has several pages, and a deletion could move a record between them; %s"
-              .formatted(fragment, PAGING_REMEDY));
+      throw createPagingRefusal();
     }
     return followsInMonotonicList(previous);
   }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param total the number of records in all pages, in a response
  * @param pageSize the number of records in every page but the last, or 0 if unknown
  * @param isMonotonic whether the service adds records only at the end, or never removes one
+ * @param hasStableOrder whether records keep their relative order, which isMonotonic implies
  * @param hasStableCursor whether a cursor or link keeps its position when earlier records change
  * @param version identifies the state of the whole list in each page
  */
@@ -36,6 +37,7 @@ record Paging(
     @Nullable JsonPointer total,
     int pageSize,
     boolean isMonotonic,
+    boolean hasStableOrder,
     boolean hasStableCursor,
     @Nullable VersionLocation version) {
   /** The second is the registered relation's URI, which Atom treats as equal. */
@@ -64,7 +66,7 @@ record Paging(
         };
     List<String> keys = new ArrayList<>(List.of("type", "total", "page_size"));
     if (type != Type.NONE) {
-      keys.addAll(List.of("monotonic", "version", "version_header"));
+      keys.addAll(List.of("monotonic", "stable_order", "version", "version_header"));
     }
     keys.addAll(
         switch (type) {
@@ -96,6 +98,7 @@ record Paging(
             options.findString("total").map(Endpoint::toPointer).orElse(null),
             options.getInt("page_size", 0, 0, Integer.MAX_VALUE),
             isMonotonic,
+            options.getBoolean("stable_order", false) || isMonotonic,
             options.getBoolean("stable_cursor", false),
             version);
     if (type == Type.LINK && next.isEmpty() && paging.total == null && paging.pageSize == 0) {
@@ -116,12 +119,14 @@ record Paging(
     return isMonotonic && version == null && !hasStableCursor;
   }
 
-  /** Returns whether the options declare nothing that ties a cursor's or link's pages together. */
+  /** Returns whether the options declare no fact that proves any two pages adjacent. */
   boolean lacksProof() {
-    return (type == Type.CURSOR || type == Type.LINK)
-        && !hasStableCursor
-        && !isMonotonic
-        && version == null;
+    return type != Type.NONE && !hasStableOrder && !hasStableCursor && version == null;
+  }
+
+  /** Returns whether one list may consist of pages from different states. */
+  boolean maySpanStates() {
+    return type != Type.NONE && version == null;
   }
 
   /**

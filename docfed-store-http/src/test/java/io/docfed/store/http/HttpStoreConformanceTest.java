@@ -39,8 +39,9 @@ class HttpStoreConformanceTest extends ReadOnlyConformanceSuite {
   private static final int PAGE_SIZE = 700;
   private static final List<Map<String, String>> PAGINGS =
       List.of(
-          Map.of("type", "offset", "parameter", "from"),
-          Map.of("type", "cursor", "parameter", "from", "next", "meta.next"),
+          Map.of("type", "offset", "parameter", "from", "stable_order", "true"),
+          Map.of(
+              "type", "cursor", "parameter", "from", "next", "meta.next", "stable_order", "true"),
           Map.of("type", "page", "parameter", "page", "first", "1", "monotonic", "true"));
 
   private record Entry(DocumentId id, Row row, ObjectNode json) {}

@@ -14,7 +14,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LinkHeaderTest extends LicencesFixture {
   @BeforeEach
   void configurePaging() {
-    endpoint.putAll(Map.of("path", "/v1/items", "paging", Map.of("type", "link", "page_size", 2)));
+    endpoint.putAll(
+        Map.of(
+            "path",
+            "/v1/items",
+            "paging",
+            Map.of("type", "link", "page_size", 2, "stable_cursor", true)));
   }
 
   @ParameterizedTest
@@ -46,7 +51,7 @@ class LinkHeaderTest extends LicencesFixture {
     assertThat(count(Selection.of())).isEqualTo(2);
     assertThat(service.listCalls())
         .extracting(call -> call.path() + "?" + call.get("after", ""))
-        .containsExactly("/v1/items?", "/v1/items?a");
+        .containsExactly("/v1/items?", "/v1/items?a", "/v1/items?a");
   }
 
   @ParameterizedTest

@@ -59,7 +59,7 @@ class PagingTest extends LicencesFixture {
             "records",
             "rows",
             "paging",
-            Map.of("type", "cursor", "parameter", "after", "next", "next")));
+            Map.of("type", "cursor", "parameter", "after", "next", "next", "stable_cursor", true)));
     service.setHandler(
         call ->
             Reply.of(
@@ -85,7 +85,13 @@ class PagingTest extends LicencesFixture {
         "paging",
         type.equals("page")
             ? Map.of("type", type, "parameter", "at", "first", 0, "monotonic", true)
-            : Map.of("type", type, "parameter", "at", "monotonic", pageSize == 1));
+            : Map.of(
+                "type",
+                type,
+                "parameter",
+                "at",
+                pageSize == 1 ? "monotonic" : "stable_order",
+                true));
     options.putAll(Map.of("requests_per_second", 10_000, "max_rows", 10));
     assertDeletionLosesNoRow(
         4,
@@ -124,11 +130,12 @@ class PagingTest extends LicencesFixture {
       delimiter = '|',
       textBlock =
           """
-      {type: cursor, parameter: at, next: cursor}               | 4 |
+      {type: cursor, parameter: at, next: cursor, stable_order: true} | 4 |
       {type: cursor, parameter: at, next: cursor}               | 0 |
       {type: cursor, parameter: at, next: cursor, page_size: 2} | 1 |
       {type: cursor, parameter: at, next: cursor, total: count} | 2 |
-      {type: offset, parameter: at, total: count}               | 5 |
+      {type: offset, parameter: at, total: count}               | 2 |
+      {type: offset, parameter: at, total: count, stable_order: true} | 5 |
       {type: cursor, parameter: at, next: curser}               | 3 | nothing at paging.next (/curser)
       {type: cursor, parameter: at, next: curser, page_size: 2} | 3 | is a full page
       {type: cursor, parameter: at, next: curser, total: count} | 3 | differed from paging.total
@@ -190,8 +197,8 @@ class PagingTest extends LicencesFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "{type: link, next: link}",
-        "{type: cursor, parameter: at, next: cursor, total: count}"
+        "{type: link, next: link, stable_order: true}",
+        "{type: cursor, parameter: at, next: cursor, total: count, stable_order: true}"
       })
   void losesNoRowWhenALinkHoldsAnOffset(String paging) {
     setPaging(paging);
@@ -201,7 +208,10 @@ class PagingTest extends LicencesFixture {
   /** Record 1 is absent whenever a later page is read, until the given call. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"{type: link, next: link}", "{type: cursor, parameter: at, next: cursor}"})
+      strings = {
+        "{type: link, next: link, stable_order: true}",
+        "{type: cursor, parameter: at, next: cursor, stable_order: true}"
+      })
   void losesNoRowWhenAShiftIsUndoneBetweenReads(String paging) {
     setPaging(paging);
     AtomicInteger shiftingCallCount = new AtomicInteger(Integer.MAX_VALUE);
@@ -248,8 +258,8 @@ class PagingTest extends LicencesFixture {
 
   /** The key is also an offset before the gap. */
   @Test
-  void losesNoRowOfAnUndeclaredKeysetLink() {
-    setPaging("{type: link, next: link}");
+  void losesNoRowOfAKeysetLink() {
+    setPaging("{type: link, next: link, stable_cursor: true}");
     for (int deletingCall = 2; deletingCall <= 5; deletingCall++) {
       List<Integer> ids = new ArrayList<>(List.of(1, 2, 3, 4, 5, 7, 8, 20, 21, 22, 30, 31));
       AtomicInteger callsUntilDeletion = new AtomicInteger(deletingCall);
@@ -265,6 +275,56 @@ class PagingTest extends LicencesFixture {
           });
       assertThat(findIds(Selection.of())).containsAll(ids);
     }
+  }
+
+  /** After the first page, record 1 is deleted and the last record moves to the front. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {type: offset, parameter: at} | 4
+      {type: offset, parameter: at} | 6
+      {type: link, next: link}      | 6
+      """)
+  void losesNoRowOfAListWithoutAStableOrder(String paging, int recordCount) {
+    setPaging(paging);
+    List<Integer> ids = new ArrayList<>(IntStream.rangeClosed(1, recordCount).boxed().toList());
+    service.setHandler(
+        call -> {
+          Reply reply = createLinkedPage(ids, Integer.parseInt(call.get("at", "0")));
+          if (ids.size() == recordCount) {
+            ids.set(0, ids.removeLast());
+          }
+          return reply;
+        });
+    if (recordCount == 4) {
+      assertThat(findIds(Selection.of())).containsExactly(2, 3, 4);
+    } else {
+      assertThatThrownBy(() -> findIds(Selection.of()))
+          .isInstanceOf(UnprovenReadException.class)
+          .hasMessageContaining("paging.stable_order");
+    }
+
+    service.setHandler(
+        call -> createLinkedPage(List.of(1, 2), Integer.parseInt(call.get("at", "0"))));
+    assertThat(findIds(Selection.of())).containsExactly(1, 2);
+    assertThat(new HttpStoreProvider().checkSource(schema, createShard(), false))
+        .anyMatch(warning -> warning.contains("paging.stable_order"));
+  }
+
+  /** The link continues after the current position of record 30, which has moved to the end. */
+  @Test
+  void refusesAnUndeclaredLinkThatHoldsTheLastKey() {
+    setPaging("{type: link, next: link}");
+    service.setHandler(
+        call ->
+            call.parameters().isEmpty()
+                ? createPageWithLink(List.of(10, 20, 30, 40, 50), 0, "?after=30")
+                : createLinkedPage(List.of(10, 20, 40, 50, 30), 5));
+    assertThatThrownBy(() -> findIds(Selection.of()))
+        .isInstanceOf(UnprovenReadException.class)
+        .hasMessageContaining("paging.stable_cursor");
   }
 
   /** Record 1 is absent whenever the second page is read, so no response has record 4. */
@@ -352,7 +412,7 @@ class PagingTest extends LicencesFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void reportsCappedListWhoseTotalChanges(boolean isGrowing) {
-    setPaging("{type: offset, parameter: at, total: count}");
+    setPaging("{type: offset, parameter: at, total: count, stable_order: true}");
     service.setHandler(
         call -> {
           int start = Integer.parseInt(call.get("at", ""));

@@ -16,6 +16,8 @@ import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
@@ -83,6 +85,36 @@ class SeveralEndpointsTest {
   void documentVersionHeaderProvesOneState(IntUnaryOperator updateCounts) {
     orderEndpoint.put("document_version_header", "ETag");
     assertReadsOneState(updateCounts);
+  }
+
+  @Test
+  void documentVersionProvesOneStateOfAPagedCollection() {
+    RowProjection items = projections.getLast();
+    try (Store store = openPagedStore()) {
+      FetchResult result =
+          store.fetch(
+              new Subquery.Fetch(IdList.of(DocumentId.of(1)), List.of(items), null, 1000), LATEST);
+      assertThat(result.readRows(0, 0, items))
+          .extracting(row -> row.get(number))
+          .containsExactly(3L, 4L);
+    }
+  }
+
+  @Test
+  void documentVersionProvesTheSumOfAPagedCollection() {
+    Subquery.Find find =
+        new Subquery.Find(
+            Selection.of(Atom.of(header)),
+            Order.IDENTITY_ASCENDING,
+            10,
+            List.of(
+                new Output.ItemSum(Atom.of(parcels), number),
+                new Output.ItemCount(Atom.of(parcels))));
+    try (Store store = openPagedStore()) {
+      assertThat(store.find(find, LATEST).columns())
+          .extracting(column -> column.get(0))
+          .containsExactly(7L, 2L);
+    }
   }
 
   @Test
@@ -239,6 +271,28 @@ class SeveralEndpointsTest {
                   ? "{\"orders\": %s, \"parcels\": %s}".formatted(records, records)
                   : records,
               Map.of("ETag", "\"" + version + "\""));
+        });
+    return openStore();
+  }
+
+  /** After the first page, the owner replaces the parcels 1 and 2 by 3 and 4. */
+  private Store openPagedStore() {
+    orderEndpoint.put("document_version", "version");
+    parcelEndpoint.put("paging", Map.of("type", "link", "page_size", 2, "stable_cursor", true));
+    AtomicInteger version = new AtomicInteger();
+    service.setHandler(
+        call -> {
+          if (call.path().equals("/orders")) {
+            return FakeService.Reply.of(
+                "[{\"id\": 1, \"revision\": 0, \"version\": %d}]".formatted(version.get()));
+          }
+          boolean isFirstPage = !call.parameters().containsKey("page");
+          int parcelNumber = isFirstPage ? 2 * version.get() + 1 : 4;
+          version.compareAndSet(0, isFirstPage ? 0 : 1);
+          return new FakeService.Reply(
+              200,
+              "[{\"id\": 1, \"number\": %d}]".formatted(parcelNumber),
+              isFirstPage ? Map.of("Link", "<?page=2>; rel=next") : Map.of());
         });
     return openStore();
   }

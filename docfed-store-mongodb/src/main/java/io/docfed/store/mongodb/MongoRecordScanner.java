@@ -51,6 +51,7 @@ final class MongoRecordScanner extends ReadOnlyScanner implements RecordScanner 
     return new RecordLayout(
         source,
         groupByFragment,
+        Set.of(),
         immutableFragments,
         Set.of(),
         false,
