@@ -63,8 +63,24 @@ class WidenedViewRestoreTest {
         dropDatabase(cluster, owner);
         insertRows(owner, "orders", "{id: 1, region: 'S'}", "{id: 2, region: 'E'}");
         insertRows(owner, "lines", "{id: 1, n: 10}", "{id: 2, n: 20}");
-        cluster.startNode("shop");
-        assertHasAllRows(client);
+        // These rows may be the owner's, so the amendments are not replayed into them.
+        cluster.runCommand("cluster", "start", "shop").requireSuccess();
+        Polling.waitUntil(
+            "shop refuses the rows",
+            () ->
+                cluster
+                    .fetchStatus()
+                    .get("shop")
+                    .toString()
+                    .contains("no record of their adoption"));
+        client.sendQuery("SELECT id FROM orders").requireError(503, "SOURCE_UNREACHABLE");
+        assertThat(
+                owner
+                    .getDatabase("shop")
+                    .getCollection("orders")
+                    .find()
+                    .map(row -> row.getString("region")))
+            .containsExactlyInAnyOrder("S", "E");
       }
     }
   }
