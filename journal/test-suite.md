@@ -18,3 +18,5 @@ The first such run failed with "address already in use": module tests drew rando
 Longest-first ordering was not built. Surefire keeps those times in a file that each run rewrites.
 
 `./docfed test --quick` selects by package, so that a new test needs no tag.
+
+With about 60,000 more lines of code and tests, two runs took 14 min 44 s and 13 min 46 s, the second with almost nothing beside it. In that one, the first compressed call of `TransportTest` got no answer for 1.2 s. The likely cause, not confirmed, is that zstd's native library was extracted on an event loop while ten clusters started on the same disk. With compression forced on, a transport now loads it at its creation. With `auto`, the first connection from another machine still loads it on an event loop.

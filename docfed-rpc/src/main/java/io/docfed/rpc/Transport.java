@@ -65,6 +65,10 @@ public final class Transport implements AutoCloseable {
         "%s is %s, but must be auto, on or off",
         COMPRESSION_PROPERTY,
         compression);
+    if (compression.equals("on")) {
+      // Extracting the native library can block an event loop past the inactivity timeout.
+      var _ = ZstdCodec.isAvailable();
+    }
     this.credentials = credentials;
     parent = null;
     binding = DefinitionBinding.of(DefinitionBinding.UNBOUND_VERSION);
