@@ -119,6 +119,10 @@ class QueryContractTest {
     assertThat(body.get("next_cursor").isNull()).isTrue();
     assertThat(body.at("/stats/elapsed_ms").isNumber()).isTrue();
     assertThat(body.at("/stats/subquery_count").longValue()).isPositive();
+    assertThat(body.at("/stats/waits_ms").fieldNames())
+        .toIterable()
+        .containsExactly("queue", "commit_log", "views", "sources", "audit");
+    assertThat(body.at("/stats/slowest_shard").textValue()).isNotEmpty();
     assertThat(body.at("/stats/bytes_from_sources").longValue()).isPositive();
     assertThat(response.getStrings("/stats/sources_contacted"))
         .containsAll(hasViews ? List.of("tariff") : List.of("lab", "port-03"));

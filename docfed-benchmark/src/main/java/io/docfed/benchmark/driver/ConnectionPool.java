@@ -185,6 +185,7 @@ final class ConnectionPool {
 
     void sendRequest(Exchange next) {
       exchange = next;
+      next.mediatorAddress = mediator.getAuthority();
       byte[] body = next.beginRequest();
       FullHttpRequest request =
           new DefaultFullHttpRequest(

@@ -6,6 +6,9 @@ import io.docfed.benchmark.report.Completion;
 abstract class Exchange {
   final long scheduledTime;
 
+  /** The host and port that the request was sent to. */
+  String mediatorAddress = "";
+
   Exchange(long scheduledTime) {
     this.scheduledTime = scheduledTime;
   }

@@ -11,6 +11,7 @@ import io.docfed.benchmark.customs.CustomsGenerator;
 import io.docfed.benchmark.report.CpuMeter;
 import io.docfed.benchmark.report.RunRecorder;
 import io.docfed.benchmark.report.RunReport;
+import io.docfed.benchmark.report.SearchTrace;
 import io.docfed.benchmark.workload.Amendment;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
@@ -34,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the customs traffic against one cluster, any number of times, and checks the answers. */
 public final class LoadDriver {
@@ -47,6 +49,7 @@ public final class LoadDriver {
   private final Workload workload;
   private final BlockingClient client;
   private final SplittableRandom random;
+  private @Nullable SearchTrace trace;
 
   /**
    * Throws IOException if the cluster does not hold the data that the generator and journal
@@ -94,7 +97,12 @@ public final class LoadDriver {
       Workload mock = Workload.create(target, settings, workload.data(), journal);
       var _ =
           sendTraffic(
-              mock, MOCK_RUN_RATE, Duration.ZERO, new RunChecks(mock), new SplittableRandom(0));
+              mock,
+              MOCK_RUN_RATE,
+              Duration.ZERO,
+              new RunChecks(mock),
+              null,
+              new SplittableRandom(0));
     }
   }
 
@@ -110,14 +118,24 @@ public final class LoadDriver {
         rate,
         warmUp);
     RunChecks checks = new RunChecks(workload);
-    RunRecorder recorder = sendTraffic(workload, rate, warmUp, checks, random);
+    RunRecorder recorder = sendTraffic(workload, rate, warmUp, checks, trace, random);
     List<CheckResult> results = checks.finishChecks();
     resolveAmendments();
     return recorder.buildReport(rate, checks.verifySamples(), results);
   }
 
+  /** Has later runs write their searches to {@code trace}. */
+  public void setTrace(@Nullable SearchTrace trace) {
+    this.trace = trace;
+  }
+
   private static RunRecorder sendTraffic(
-      Workload workload, double rate, Duration warmUp, RunChecks checks, SplittableRandom random)
+      Workload workload,
+      double rate,
+      Duration warmUp,
+      RunChecks checks,
+      @Nullable SearchTrace trace,
+      SplittableRandom random)
       throws IOException, InterruptedException {
     LoadSettings settings = workload.settings();
     boolean hasEpoll = Epoll.isAvailable();
@@ -130,7 +148,8 @@ public final class LoadDriver {
           new Bootstrap().channel(hasEpoll ? EpollSocketChannel.class : NioSocketChannel.class);
       List<LoadWorker> workers = new ArrayList<>();
       for (int index = 0; index < settings.threadCount(); index++) {
-        workers.add(new LoadWorker(workload, checks, loops.next(), bootstrap, random.split()));
+        workers.add(
+            new LoadWorker(workload, checks, trace, loops.next(), bootstrap, random.split()));
         workers.getLast().openConnections(index);
       }
       RunRecorder recorder =

@@ -11,6 +11,7 @@ import io.docfed.benchmark.report.Completion;
 import io.docfed.benchmark.report.Outcome;
 import io.docfed.benchmark.report.RunRecorder;
 import io.docfed.benchmark.report.RunReport;
+import io.docfed.benchmark.report.SearchTrace;
 import io.docfed.benchmark.workload.Amendment;
 import io.docfed.benchmark.workload.Query;
 import io.netty.bootstrap.Bootstrap;
@@ -38,6 +39,7 @@ final class LoadWorker {
 
   private final Workload workload;
   private final RunChecks checks;
+  private final @Nullable SearchTrace trace;
   private final EventLoop loop;
   private final SplittableRandom random;
   private final AnswerChecker checker;
@@ -54,11 +56,13 @@ final class LoadWorker {
   LoadWorker(
       Workload workload,
       RunChecks checks,
+      @Nullable SearchTrace trace,
       EventLoop loop,
       Bootstrap bootstrap,
       SplittableRandom random) {
     this.workload = workload;
     this.checks = checks;
+    this.trace = trace;
     this.loop = loop;
     this.random = random;
     checker = new AnswerChecker(workload.data());
@@ -185,6 +189,7 @@ final class LoadWorker {
     private final RunRecorder recorder;
     private final Query search;
     private long requiredSnapshot;
+    private SearchTrace.@Nullable Stats stats;
 
     SearchExchange(RunRecorder recorder, long scheduledTime, Query search) {
       super(scheduledTime);
@@ -227,6 +232,9 @@ final class LoadWorker {
             "stale read: snapshot %d after the acknowledgement of %d",
             answer.snapshot(), requiredSnapshot);
       }
+      if (trace != null && recorder.isMeasured(scheduledTime)) {
+        stats = SearchTrace.readStats(bytes, length);
+      }
       checks.offerAnswer(
           search,
           recorder.getEndTime() - scheduledTime,
@@ -243,6 +251,17 @@ final class LoadWorker {
     @Override
     void recordCompletion(long sentTime, long completionTime, Completion completion) {
       recorder.recordSearch(search.getKind(), scheduledTime, sentTime, completionTime, completion);
+      if (trace != null && stats != null) {
+        trace.writeEntry(
+            new SearchTrace.Entry(
+                System.currentTimeMillis() - (System.nanoTime() - scheduledTime) / 1_000_000,
+                search.getKind().getLabel(),
+                mediatorAddress,
+                (completionTime - scheduledTime) / 1e6,
+                (sentTime - scheduledTime) / 1e6,
+                completion.responseBytes(),
+                stats));
+      }
     }
 
     @Override

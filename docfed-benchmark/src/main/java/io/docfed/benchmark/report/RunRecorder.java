@@ -191,8 +191,13 @@ public final class RunRecorder {
         missExamples.values().stream().flatMap(List::stream).toList());
   }
 
+  /** Returns whether {@code time} is after the warm-up. */
+  public boolean isMeasured(long time) {
+    return time - warmTime >= 0;
+  }
+
   private PeriodRecorder findPeriod(long time) {
-    return time - warmTime < 0 ? cold : warm;
+    return isMeasured(time) ? warm : cold;
   }
 
   private SeriesRecorder createSeries() {

@@ -10,6 +10,7 @@ import io.docfed.benchmark.driver.RateSearch;
 import io.docfed.benchmark.driver.Target;
 import io.docfed.benchmark.report.BenchmarkReport;
 import io.docfed.benchmark.report.RunReport;
+import io.docfed.benchmark.report.SearchTrace;
 import io.docfed.benchmark.report.TextReport;
 import io.docfed.cli.io.CommandException;
 import java.io.IOException;
@@ -31,7 +32,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Run the customs benchmark against a cluster, and check every answer.",
-    subcommands = {ShapesCommand.class, PlotCommand.class, MergeCommand.class})
+    subcommands = {
+      ShapesCommand.class,
+      PlotCommand.class,
+      MergeCommand.class,
+      BreakdownCommand.class
+    })
 public final class BenchCommand implements Callable<Integer> {
   private static final int LATER_WARM_UP_SECONDS = 3;
 
@@ -102,6 +108,12 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable Path reportFile;
 
   @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      description = "Also write each measured search's times, for docfed bench breakdown.")
+  private @Nullable Path traceFile;
+
+  @Option(
       names = "--label",
       paramLabel = "TEXT",
       description = "Names the system in the report and in plots.")
@@ -135,9 +147,16 @@ public final class BenchCommand implements Callable<Integer> {
             + " connections to "
             + target.mediators());
     RunReport headline;
-    try (AmendmentJournal journal = new AmendmentJournal(data, getJournalFile())) {
+    try (AmendmentJournal journal = new AmendmentJournal(data, getJournalFile());
+        SearchTrace trace = traceFile == null ? null : new SearchTrace(traceFile)) {
       prepareDriver(target, data, journal).warmUpDriver();
-      headline = runAllRates(rate -> runAtRate(prepareDriver(target, data, journal), rate));
+      headline =
+          runAllRates(
+              rate -> {
+                LoadDriver driver = prepareDriver(target, data, journal);
+                driver.setTrace(trace);
+                return runAtRate(driver, rate);
+              });
       int unknownCount = journal.listUnknownAmendments().size();
       if (unknownCount > 0) {
         System.err.println(

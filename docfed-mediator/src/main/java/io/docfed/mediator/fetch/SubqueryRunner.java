@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.mediator.read.SubqueryTrace;
+import io.docfed.mediator.read.WaitTimes;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -266,7 +267,7 @@ public final class SubqueryRunner {
     long startNanos = System.nanoTime();
     long[] endNanos = new long[options.trace() ? calls.size() : 0];
     List<CompletableFuture<? extends Response<?>>> futures = new ArrayList<>(calls.size());
-    CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    CompletableFuture<Shard> lastShard = new CompletableFuture<>();
     AtomicInteger pendingCount = new AtomicInteger(calls.size());
     try (var _ = context.getResponseMemory().openScope()) {
       for (Call<?> call : calls) {
@@ -280,13 +281,15 @@ public final class SubqueryRunner {
                     endNanos[index] = System.nanoTime();
                   }
                   if (failure != null && !isUnreachable(failure)) {
-                    finished.completeExceptionally(failure);
+                    lastShard.completeExceptionally(failure);
                   } else if (pendingCount.decrementAndGet() == 0) {
-                    finished.complete(true);
+                    lastShard.complete(call.shard());
                   }
                 });
       }
-      deadline.await(finished);
+      long waitStartNanos = System.nanoTime();
+      Shard shard = deadline.await(lastShard);
+      context.getWaitTimes().recordWait(WaitTimes.Cause.SOURCES, waitStartNanos, shard::getName);
     } finally {
       if (pendingCount.get() > 0) {
         futures.forEach(future -> future.cancel(false));

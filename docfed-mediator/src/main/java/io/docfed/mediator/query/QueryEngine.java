@@ -11,6 +11,7 @@ import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.mediator.read.Scan;
+import io.docfed.mediator.read.WaitTimes;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.Snapshot;
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The query service of one mediator. */
 public final class QueryEngine implements QueryService {
-  private static final QuerySummary.Stats REDACTED_STATS = new QuerySummary.Stats(0, 0, List.of());
+  private static final QuerySummary.Stats REDACTED_STATS =
+      new QuerySummary.Stats(0, 0, List.of(), null);
 
   private final DocumentReaderFactory readers;
   private final SnapshotProvider snapshots;
@@ -272,7 +274,9 @@ public final class QueryEngine implements QueryService {
   }
 
   private Snapshot readSnapshot(@Nullable Long number, QueryContext context) {
+    long startNanos = System.nanoTime();
     Snapshot snapshot = snapshots.readSnapshot(number, context);
+    context.getWaitTimes().recordWait(WaitTimes.Cause.COMMIT_LOG, startNanos);
     context.recordSnapshot(snapshot.number());
     return snapshot;
   }
@@ -289,7 +293,8 @@ public final class QueryEngine implements QueryService {
             : new QuerySummary.Stats(
                 context.getSubqueryCount(),
                 context.getBytesFromSources(),
-                context.getSourcesContacted()),
+                context.getSourcesContacted(),
+                context.getWaitTimes()),
         null);
   }
 }

@@ -1,5 +1,6 @@
 package io.docfed.mediator.query;
 
+import io.docfed.mediator.read.WaitTimes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,12 @@ public record QuerySummary(
   }
 
   /**
-   * The work at the sources. It is withheld (zero and empty) from a user with a row policy, since
-   * it depends on documents that the user may not read.
+   * The work at the sources. It is withheld (zero, empty and null) from a user with a row policy,
+   * since it depends on documents that the user may not read.
    */
-  public record Stats(long subqueryCount, long bytesFromSources, List<String> sourcesContacted) {}
+  public record Stats(
+      long subqueryCount,
+      long bytesFromSources,
+      List<String> sourcesContacted,
+      @Nullable WaitTimes waitTimes) {}
 }

@@ -24,6 +24,7 @@ public final class QueryContext {
   private final Set<Shard> failedShards = new HashSet<>();
   private final Set<String> excludedShardNames = ConcurrentHashMap.newKeySet();
   private final Freshness freshness = new Freshness();
+  private final WaitTimes waitTimes = new WaitTimes();
   private final LongConsumer snapshotListener;
   private long subqueryCount;
   private long bytesFromSources;
@@ -64,6 +65,10 @@ public final class QueryContext {
 
   public Freshness getFreshness() {
     return freshness;
+  }
+
+  public WaitTimes getWaitTimes() {
+    return waitTimes;
   }
 
   public ResponseMemory getResponseMemory() {

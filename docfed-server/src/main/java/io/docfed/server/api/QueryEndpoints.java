@@ -15,6 +15,7 @@ import io.docfed.mediator.query.QuerySummary;
 import io.docfed.mediator.query.ResultColumn;
 import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.QueryContext;
+import io.docfed.mediator.read.WaitTimes;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.SqlValues;
@@ -259,12 +260,18 @@ public final class QueryEndpoints {
     if (summary.plan() != null) {
       trailer.putPOJO("plan", summary.plan());
     }
-    trailer
-        .putObject("stats")
-        .put("elapsed_ms", getElapsedMillis(exchange))
-        .put("subquery_count", summary.stats().subqueryCount())
-        .put("bytes_from_sources", summary.stats().bytesFromSources())
-        .putPOJO("sources_contacted", summary.stats().sourcesContacted());
+    ObjectNode stats =
+        trailer
+            .putObject("stats")
+            .put("elapsed_ms", getElapsedMillis(exchange))
+            .put("subquery_count", summary.stats().subqueryCount())
+            .put("bytes_from_sources", summary.stats().bytesFromSources())
+            .putPOJO("sources_contacted", summary.stats().sourcesContacted());
+    WaitTimes waitTimes = summary.stats().waitTimes();
+    if (waitTimes != null) {
+      waitTimes.getMillisByCause().forEach(stats.putObject("waits_ms")::put);
+      stats.put("slowest_shard", waitTimes.findSlowestShardName());
+    }
     byte[] encoded = Json.encode(trailer);
     // The trailer's fields continue the object that holds the rows.
     encoded[0] = ',';

@@ -6,6 +6,7 @@ import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.admission.Ticket;
 import io.docfed.mediator.read.Freshness;
 import io.docfed.mediator.read.QueryContext;
+import io.docfed.mediator.read.WaitTimes;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -140,7 +141,13 @@ public final class ActiveRequest {
     if (barrier.isPending()) {
       ticket.suspend();
     }
-    return barrier.awaitOutcome();
+    long waitStartNanos = System.nanoTime();
+    DocfedException failure = barrier.awaitOutcome();
+    QueryContext started = context;
+    if (started != null) {
+      started.getWaitTimes().recordWait(WaitTimes.Cause.AUDIT, waitStartNanos);
+    }
+    return failure;
   }
 
   /**
@@ -163,6 +170,7 @@ public final class ActiveRequest {
     if (operation.isAdmissionControlled()) {
       ticket.awaitAdmission(deadline);
     }
+    started.getWaitTimes().recordWait(WaitTimes.Cause.QUEUE, startNanos);
     deadline.check();
     if (!operation.defersAudit()) {
       auditStart(getRemainingTime());

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.docfed.mediator.fetch.TraceRecorder;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.Scan;
+import io.docfed.mediator.read.WaitTimes;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.MaterializedView;
@@ -201,7 +202,12 @@ final class ViewClient {
     private ViewResponse<R> awaitRemoteResponse() {
       if (remoteResponse != null) {
         try {
+          long waitStartNanos = System.nanoTime();
           byte[] payload = context.getDeadline().await(remoteResponse);
+          context
+              .getWaitTimes()
+              .recordWait(
+                  WaitTimes.Cause.VIEWS, waitStartNanos, () -> view.name() + " " + request.range());
           byteCount = payload.length;
           context.recordViewCall(byteCount);
           return ViewCodec.decodeResponse(operation, payload);
