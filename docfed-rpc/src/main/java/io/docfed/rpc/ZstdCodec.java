@@ -7,21 +7,41 @@ import com.github.luben.zstd.util.Native;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Zstandard at the settings of journal/compression.md, with reused contexts. Thread-safe. */
 public final class ZstdCodec {
   private static final int COMPRESSION_LEVEL = 1;
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
   /** Bounds the context that a slow client's stream holds to about 600 KiB. */
   private static final int WINDOW_LOG = 17;
 
   /** A stack, because the most recently used context is the likeliest to be in a cache. */
   private static final BlockingDeque<ZstdCompressCtx> IDLE_COMPRESSORS =
-      new LinkedBlockingDeque<>(2 * Runtime.getRuntime().availableProcessors());
+      new LinkedBlockingDeque<>(2 * PROCESSOR_COUNT);
+
+  /** Compression takes three times as long as writing the JSON, which one thread does. */
+  private static final int WORKER_COUNT = Math.min(4, PROCESSOR_COUNT - 1);
+
+  /** The smallest job that the library accepts. */
+  private static final int JOB_BYTES = 512 << 10;
+
+  /** Makes jobs independent: a history of the previous job saves under 1% of the bytes. */
+  private static final int NO_OVERLAP_LOG = 1;
+
+  /** Each parallel context keeps its threads and about 6 MiB of native memory. */
+  private static final Semaphore PARALLEL_PERMITS =
+      new Semaphore(WORKER_COUNT < 2 ? 0 : PROCESSOR_COUNT);
+
+  private static final Deque<ZstdCompressCtx> IDLE_PARALLEL_COMPRESSORS =
+      new ConcurrentLinkedDeque<>();
 
   private static final FastThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
       new FastThreadLocal<>() {
@@ -47,7 +67,10 @@ public final class ZstdCodec {
 
   /** Returns a context for one frame, which the caller passes to {@link #releaseCompressor}. */
   public static ZstdCompressCtx acquireCompressor() {
-    ZstdCompressCtx idle = IDLE_COMPRESSORS.pollFirst();
+    return configureContext(IDLE_COMPRESSORS.pollFirst());
+  }
+
+  private static ZstdCompressCtx configureContext(@Nullable ZstdCompressCtx idle) {
     return (idle == null ? new ZstdCompressCtx() : idle)
         .setLevel(COMPRESSION_LEVEL)
         .setWindowLog(WINDOW_LOG);
@@ -58,6 +81,25 @@ public final class ZstdCodec {
     if (!IDLE_COMPRESSORS.offerFirst(context)) {
       context.close();
     }
+  }
+
+  /**
+   * Returns a context whose own threads compress one frame, or null if all are in use. The caller
+   * passes it to {@link #releaseParallelCompressor}.
+   */
+  public static @Nullable ZstdCompressCtx tryAcquireParallelCompressor() {
+    return PARALLEL_PERMITS.tryAcquire()
+        ? configureContext(IDLE_PARALLEL_COMPRESSORS.pollFirst())
+            .setWorkers(WORKER_COUNT)
+            .setJobSize(JOB_BYTES)
+            .setOverlapLog(NO_OVERLAP_LOG)
+        : null;
+  }
+
+  public static void releaseParallelCompressor(ZstdCompressCtx context) {
+    context.reset();
+    IDLE_PARALLEL_COMPRESSORS.addFirst(context);
+    PARALLEL_PERMITS.release();
   }
 
   /** Returns null unless compression saves an eighth of the payload. */

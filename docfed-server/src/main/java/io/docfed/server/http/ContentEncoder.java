@@ -5,8 +5,10 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
+import io.docfed.model.io.ByteWriter;
 import io.docfed.rpc.ZstdCodec;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,18 @@ abstract sealed class ContentEncoder implements AutoCloseable {
 
   private static final int EXPECTED_RATIO = 4;
   private static final int MIN_WRITABLE_BYTES = 4096;
+
+  /** What a client can decode from the output of a chunk. */
+  enum Flush {
+    /**
+     * Possibly nothing yet, because other threads compress the chunk while the caller continues.
+     */
+    NONE,
+    /** All content so far. */
+    CHUNK,
+    /** The whole body. */
+    END
+  }
 
   /** Returns the encoder that the Accept-Encoding values prefer, or null for no compression. */
   static @Nullable ContentEncoder negotiateEncoder(List<String> acceptEncodings) {
@@ -53,20 +67,19 @@ abstract sealed class ContentEncoder implements AutoCloseable {
   /** Returns the value of Content-Encoding. */
   abstract String getName();
 
-  /** Releases content, and returns bytes from which a client can decode all content so far. */
-  final ByteBuf encodeChunk(ByteBuf content, boolean isLast) {
-    ByteBuf output =
-        content.alloc().directBuffer(content.readableBytes() / EXPECTED_RATIO + MIN_WRITABLE_BYTES);
+  /** Consumes the content, and returns the next bytes of the encoded body. */
+  final ByteBuf encodeChunk(ByteWriter content, ByteBufAllocator allocator, Flush flush) {
+    ByteBuf output = allocator.directBuffer(content.size() / EXPECTED_RATIO + MIN_WRITABLE_BYTES);
     try {
-      compress(content.nioBuffer(), output, isLast);
+      compress(ByteBuffer.wrap(content.getArray(), 0, content.size()), output, flush);
+      content.setSize(0);
       return output.retain();
     } finally {
       output.release();
-      content.release();
     }
   }
 
-  abstract void compress(ByteBuffer input, ByteBuf output, boolean isLast);
+  abstract void compress(ByteBuffer input, ByteBuf output, Flush flush);
 
   @Override
   public abstract void close();
@@ -77,7 +90,8 @@ abstract sealed class ContentEncoder implements AutoCloseable {
   }
 
   private static final class Zstandard extends ContentEncoder {
-    private final ZstdCompressCtx context = ZstdCodec.acquireCompressor();
+    private @Nullable ZstdCompressCtx context;
+    private boolean isParallel;
 
     @Override
     String getName() {
@@ -85,20 +99,38 @@ abstract sealed class ContentEncoder implements AutoCloseable {
     }
 
     @Override
-    void compress(ByteBuffer input, ByteBuf output, boolean isLast) {
+    void compress(ByteBuffer input, ByteBuf output, Flush flush) {
+      if (context == null) {
+        ZstdCompressCtx parallel =
+            flush == Flush.NONE ? ZstdCodec.tryAcquireParallelCompressor() : null;
+        isParallel = parallel != null;
+        context = parallel == null ? ZstdCodec.acquireCompressor() : parallel;
+      }
+      EndDirective directive =
+          switch (flush) {
+            case NONE -> isParallel ? EndDirective.CONTINUE : EndDirective.FLUSH;
+            case CHUNK -> EndDirective.FLUSH;
+            case END -> EndDirective.END;
+          };
       boolean isComplete = false;
       while (!isComplete) {
         ByteBuffer target = getWritableBuffer(output);
-        isComplete =
-            context.compressByteBufferStream(
-                target, input, isLast ? EndDirective.END : EndDirective.FLUSH);
+        boolean isFlushed = context.compressByteBufferStream(target, input, directive);
         output.writerIndex(output.writerIndex() + target.position());
+        isComplete =
+            directive == EndDirective.CONTINUE
+                ? !input.hasRemaining() && target.hasRemaining()
+                : isFlushed;
       }
     }
 
     @Override
     public void close() {
-      ZstdCodec.releaseCompressor(context);
+      if (context != null && isParallel) {
+        ZstdCodec.releaseParallelCompressor(context);
+      } else if (context != null) {
+        ZstdCodec.releaseCompressor(context);
+      }
     }
   }
 
@@ -116,7 +148,8 @@ abstract sealed class ContentEncoder implements AutoCloseable {
     }
 
     @Override
-    void compress(ByteBuffer input, ByteBuf output, boolean isLast) {
+    void compress(ByteBuffer input, ByteBuf output, Flush flush) {
+      boolean isLast = flush == Flush.END;
       if (!hasHeader) {
         output.writeBytes(HEADER);
         hasHeader = true;

@@ -209,8 +209,8 @@ public final class Exchange implements JsonSink {
           content,
           request.getTicket(),
           requireNonNull(request.findContext()).getDeadline(),
-          chunk -> {
-            Object message = new DefaultHttpContent(encodeChunk(chunk, false));
+          () -> {
+            Object message = new DefaultHttpContent(encodeBuffer(selectChunkFlush()));
             return isFirst ? List.of(createChunkedHead(), message) : List.of(message);
           });
     }
@@ -225,8 +225,18 @@ public final class Exchange implements JsonSink {
     }
   }
 
-  private ByteBuf encodeChunk(ByteBuf content, boolean isLast) {
-    ByteBuf encoded = encoder == null ? content : encoder.encodeChunk(content, isLast);
+  /** Several threads compress a page of a search. A bulk transfer gets only its own. */
+  private ContentEncoder.Flush selectChunkFlush() {
+    return request.getOperation() == Operation.QUERY && !request.getTicket().isBulk()
+        ? ContentEncoder.Flush.NONE
+        : ContentEncoder.Flush.CHUNK;
+  }
+
+  private ByteBuf encodeBuffer(ContentEncoder.Flush flush) {
+    ByteBuf encoded =
+        encoder == null
+            ? ClientOutput.drainBuffer(channel, getBuffer())
+            : encoder.encodeChunk(getBuffer(), channel.alloc(), flush);
     if (bulkWindow != null && sentBodyBytes > MAX_INTERACTIVE_BYTES) {
       bulkWindow.limitSendBuffer();
       bulkWindow = null;
@@ -257,7 +267,7 @@ public final class Exchange implements JsonSink {
       if (!output.hasStarted() && byteCount >= ContentEncoder.MIN_BODY_BYTES) {
         startEncoder();
       }
-      ByteBuf content = encodeChunk(ClientOutput.drainBuffer(channel, getBuffer()), true);
+      ByteBuf content = encodeBuffer(ContentEncoder.Flush.END);
       releaseBuffers();
       try {
         request.awaitAudit();

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,14 +72,19 @@ public final class ClientOutput {
     return content;
   }
 
+  /** Sends the buffer's content as it is. */
+  public void writeChunk(ByteWriter buffer, Ticket ticket, Deadline deadline) {
+    writeChunk(buffer, ticket, deadline, () -> List.of(drainBuffer(channel, buffer)));
+  }
+
   /**
    * Sends the buffer's content once the client has taken the previous chunk. The request holds no
    * slot while it waits for that.
    *
-   * @param framer wraps the content in the protocol's messages
+   * @param framer empties the buffer into the protocol's messages
    */
   public void writeChunk(
-      ByteWriter buffer, Ticket ticket, Deadline deadline, Function<ByteBuf, List<Object>> framer) {
+      ByteWriter buffer, Ticket ticket, Deadline deadline, Supplier<List<Object>> framer) {
     ticket.recordOutput(buffer.size());
     long neededBytes = CHUNK_COPY_COUNT * Math.max(CHUNK_BYTES, buffer.size());
     if (neededBytes > reservedBytes) {
@@ -98,7 +103,7 @@ public final class ClientOutput {
     deadline.check();
     CompletableFuture<Boolean> written = new CompletableFuture<>();
     chunkInFlight = written;
-    write(channel, framer.apply(drainBuffer(channel, buffer)), written::complete);
+    write(channel, framer.get(), written::complete);
     ticket.resume(deadline);
   }
 

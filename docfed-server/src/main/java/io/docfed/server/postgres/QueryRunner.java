@@ -343,7 +343,7 @@ final class QueryRunner {
         rowWriters.create(
             () -> {
               request.awaitAudit();
-              output.writeChunk(writer.getBuffer(), request.getTicket(), deadline, List::of);
+              output.writeChunk(writer.getBuffer(), request.getTicket(), deadline);
             });
     boolean hasMore = true;
     try {
