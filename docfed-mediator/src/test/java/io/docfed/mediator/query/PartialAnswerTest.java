@@ -16,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An unreachable source is unknown, never empty. */
 class PartialAnswerTest {
+  private static final String KNOWN_ROWS =
+      "FROM orders o WHERE id = 1 OR (SELECT count(*) FROM o.notes) >= 0";
+
   private OrdersFixture orders;
 
   @BeforeEach
@@ -57,6 +60,51 @@ class PartialAnswerTest {
         .isEmpty();
     assertThat(queryPartially("SELECT count(*), sum((SELECT count(*) FROM o.notes)) FROM orders o"))
         .containsExactly("{'count':4,'sum':null}");
+  }
+
+  /** Each statement has the rows of KNOWN_ROWS, which lacks those that the notes would admit. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 %s HAVING count(*) = 1",
+        "SELECT 1 %s HAVING 2 > count(*)",
+        "SELECT 1 %s HAVING NOT count(*) > 1",
+        "SELECT 1 %s HAVING count(*) > 9 OR max(id) < 2",
+        "SELECT 1 %s HAVING min(-id) >= -1",
+        "SELECT 1 %s HAVING sum(2 - id * id) > 0",
+        "SELECT 1 %s HAVING count(*) >= 2 * count(*) - 1",
+        "SELECT 1 %s HAVING bool_and(id = 1)",
+        "SELECT 1 %s HAVING NOT bool_or(id > 1)",
+        "SELECT 1 %s GROUP BY ROLLUP (id > 0) HAVING count(*) = 1",
+        "SELECT 1 FROM (SELECT count(*) AS n %s) t WHERE n < 2",
+        "SELECT 1 FROM (SELECT count(*) AS n %s UNION ALL SELECT 7) t WHERE n < 2",
+        "SELECT n, count(*) FROM (SELECT count(*) AS n %s GROUP BY id > 0) t GROUP BY n",
+        "SELECT id FROM (SELECT id %s ORDER BY id DESC LIMIT 1) t WHERE id = 1",
+        "SELECT min(id) FROM (SELECT id %s ORDER BY id DESC LIMIT 1) t",
+        "SELECT count(*) %s UNION SELECT 7"
+      })
+  void failsIfMissingRowsCouldAddARow(String template) {
+    QueryRequest request = QueryRequest.of(template.formatted(KNOWN_ROWS)).withAllowPartial(true);
+
+    assertThatThrownBy(() -> orders.execute(request))
+        .isInstanceOfSatisfying(
+            DocfedException.class,
+            e -> assertThat(e.getUnreachableSources()).containsExactly("notes"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 AS n %s HAVING count(*) > 0",
+        "SELECT 1 AS n %s HAVING 1 <= count(DISTINCT id) AND NOT max(id) < 1",
+        "SELECT 1 AS n %s HAVING min(id) < 2 OR bool_or(id = 3)",
+        "SELECT 1 AS n %s HAVING NOT bool_and(id = 3)",
+        "SELECT n FROM (SELECT count(*) AS n %s GROUP BY id > 0) t WHERE n >= 1",
+        "SELECT count(*) AS n FROM (SELECT DISTINCT id > 0 %s) t",
+        "SELECT id AS n %s UNION ALL SELECT 7 ORDER BY 1 LIMIT 1"
+      })
+  void answersIfMissingRowsCannotMakeAConditionFalse(String template) {
+    assertThat(queryPartially(template.formatted(KNOWN_ROWS))).containsExactly("{'n':1}");
   }
 
   @Test
