@@ -50,9 +50,21 @@ A script killed all nodes under eight concurrent writers, four times. Three runs
 
 A model tester then found three mistakes of the first version. It overwrote an embedded store that had survived with later commits. It compared only the shards of the federation file, which may be the backup's. And a run that continued an interrupted one ignored `--from`. Each is now a refusal. In a second pass, the backup's mapping read a database that a later rebaseline had given another unit, a hundred times too large. The mapping that a database records is now compared too.
 
+## Amendment ids
+
+A kept amendment [read as aborted](bugs/recovered-amendment-reads-aborted.md), and its resend committed again.
+
+| Option | Result |
+|---|---|
+| Answer `unknown` for every id that the log lacks | It cannot tell a resend from a new amendment, and no poll would be final again. |
+| Ids only in the header's database | Half the records. The header may be embedded or read-only, and then the other databases' parts would be applied twice. |
+| A table of recovered ids in the log | Every reader of an amendment expects its commit. |
+| **Ids in every changed database, and one commit without changes for each lost id** | Chosen. Status, resends and history need no new code. The rebaseline commits them before its baseline, so the shard accepts no resend until then. |
+
+The record joins the statement that writes the position. It survives a rebaseline, so that a second recovery still has it. A copy begins without records, and the survey reports that range as a doubt.
+
 ## Not done
 
-- The databases do not hold amendment ids, so the log calls a kept amendment `aborted`.
-- New versions could start above the databases' positions, but each machine reads other databases, and all log members must choose the same number.
+- The ids are never deleted. A node does not know which backups exist.
 - An intent holds its whole change, so a commit that one shard has applied could be completed at the others. The intent does not say which commit it belongs to, and an aborted attempt looks the same.
 - Replicas share one URL, so one machine cannot compare them. The first replica's database is kept, and that is reported as a doubt.

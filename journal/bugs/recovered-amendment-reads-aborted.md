@@ -1,13 +1,13 @@
 # An amendment that a recovery has kept reads as aborted
 
-`known/recovered-amendment-reads-aborted`. **Open.**
+Fixed.
 
 **Found by** a model tester of `docfed recover`.
 
-**How it shows.** An amendment commits after the last backup, the commit log is lost, and `docfed recover` keeps the database that holds it. `GET /v1/amendments/ID` then says `aborted`, and a resend commits again, over any later change.
+**How it showed.** An amendment commits after the last backup, the commit log is lost, and `docfed recover` keeps the database that holds it. `GET /v1/amendments/ID` then said `aborted`, and a resend committed again, over any later change.
 
-**Cause.** Only the commit log has amendment ids, and it calls an id that it lacks `aborted`.
+**Cause.** Only the commit log had amendment ids, and it calls an id that it lacks `aborted`.
 
-**No fix was built.** The header's database could keep the ids since the last backup, for `recover` to put into the log. Or the log could answer `unknown` for ids that it has not seen since a recovery.
+**Fix.** Each database keeps the ids, and its rebaseline [commits them again](../recovery-from-databases.md#amendment-ids), without changes.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `RecoveryTest.assertPaymentIsCommitted`, after one and after two recoveries. A script showed the bug before.

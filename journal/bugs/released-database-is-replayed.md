@@ -10,6 +10,6 @@ Fixed.
 
 **Fix.** `ReplayGuard` refuses a database with rows and no record of their adoption if an amendment would be replayed into it. A reset leaves a journal record, and that database continues only from a later baseline.
 
-**Limit.** A replica that has never been ready under this release may still join with a copy of the adopted rows, as the manual promises. A replica's database that was released before the upgrade looks the same.
+**Second fix.** A replica that has never been ready may join with a copy of the adopted rows. Earlier releases recorded no such readiness, so a replica's database that was released before the upgrade looked the same. The log now holds the commit at which those records began, and no amendment up to it is replayed into rows without side tables.
 
-**Test.** `RebaselineTest.replaysNothingIntoAReleasedDatabaseWithTheAdoptedRows`.
+**Test.** `RebaselineTest.replaysNothingIntoAReleasedDatabaseWithTheAdoptedRows`, and `RebaselineReplicaTest.replaysNothingIntoADatabaseThatWasReleasedBeforeTheUpgrade`.

@@ -217,6 +217,9 @@ public interface CommitLog extends AutoCloseable {
    */
   long commitFence(Deadline deadline);
 
+  /** Makes all later commit numbers exceed those of the lost history that issued lostNumber. */
+  void skipCommitNumbers(long lostNumber, Deadline deadline);
+
   /** Like {@link #commitFence}, but rejects only the older amendments that change the shard. */
   long commitShardFence(String shardName, Deadline deadline);
 

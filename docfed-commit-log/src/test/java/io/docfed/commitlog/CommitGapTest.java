@@ -58,6 +58,29 @@ class CommitGapTest {
   }
 
   @Test
+  void numbersExceedThoseOfALostHistoryAlsoAfterTheFirstCommit() {
+    machine.openCommitGap();
+    long index = 0;
+    EntryTime time = new EntryTime(0, 1000, 0);
+    for (long lostNumber : List.of(3_000_000_000_000_000L, 4_000_000_000_000_000L, 5L)) {
+      long headNumber = machine.getArchive().getLastCommit(null);
+      var _ = machine.apply(++index, time, new Command.SkipNumbers(lostNumber));
+      machine.reload();
+      var _ =
+          machine.apply(
+              ++index,
+              time,
+              new Command.CommitBulkChange(
+                  headNumber, new CommitRecord.Import("import" + index, Map.of(), IdRange.ALL)));
+
+      long number = machine.getArchive().getLastCommit(null);
+      assertThat(number).isGreaterThan(lostNumber + 1_000_000);
+      assertThat(machine.getArchive().getState().isSkipped(lostNumber)).isTrue();
+      assertThat(number == headNumber + 1).isEqualTo(lostNumber < headNumber);
+    }
+  }
+
+  @Test
   void numbersIncreaseAndFitADoubleWithAnyClock() {
     commitImport("2027");
     for (String year : List.of("2028", "2020", "9999", "2029")) {

@@ -121,6 +121,26 @@ class RebaselineReplicaTest {
   }
 
   @Test
+  void replaysNothingIntoADatabaseThatWasReleasedBeforeTheUpgrade() throws Exception {
+    federation.stopSource("north");
+    // Earlier releases did not record which nodes had accepted a database.
+    var _ =
+        callLog(
+            (log, _) -> {
+              Deadline deadline = Deadline.createUnlimited();
+              log.readMetadata(deadline).keySet().stream()
+                  .filter(key -> key.startsWith("accepted-"))
+                  .forEach(key -> log.putMetadata(key, null, deadline));
+              return 0L;
+            });
+    federation.restartNodes(config, FIRST);
+
+    startOnDatabase("initial");
+
+    waitForRefusal(SECOND, "no record of their adoption");
+  }
+
+  @Test
   void runningReplicaWithTheSameRowsTakesTheNewVersions() throws Exception {
     List<String> before = queryOrders();
     new Rebaselines(federation, config).acceptAndRestart(FIRST);

@@ -51,6 +51,8 @@ class RecoveryTest {
         BEGIN UPDATE ledger SET total = total + NEW.amount; RETURN NULL; END $$;
       CREATE TRIGGER add_to_ledger AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION add_to_ledger()""";
 
+  private static final String DROP_ORDER = "{\"amendment_id\": \"drop\", \"drop\": true}";
+
   private PostgresServer postgres;
   private LocalPostgres server;
   private ObjectNode federation;
@@ -87,7 +89,7 @@ class RecoveryTest {
     amendOrder(1, "{\"set\": {\"status\": \"HELD\"}, \"insert\": {\"notes\": [{\"n\": 1}]}}");
     cluster.runCommand("backup", "--output", backup).requireSuccess();
     long sharedCommit = addPayment(1, 1);
-    long lastCommit = amendOrder(2, "{\"drop\": true}");
+    long lastCommit = amendOrder(2, DROP_ORDER);
     JsonNode expected = readOrders();
     String discardedBackup = cluster.resolvePath("discarded").toString();
     cluster.runCommand("backup", "--output", discardedBackup).requireSuccess();
@@ -103,6 +105,7 @@ class RecoveryTest {
     cluster.runCommand("recover", "--from", backup).requireSuccess();
 
     assertRecovered(expected, sharedCommit);
+    assertThat(amendOrder(2, DROP_ORDER)).isGreaterThan(lastCommit);
     cluster.runCommand("cluster", "stop", "archive").requireSuccess();
     assertThat(runFailing("restore", "--from", discardedBackup, "archive"))
         .contains("the commit log lacks the backup's commit " + lastCommit);
@@ -135,6 +138,14 @@ class RecoveryTest {
 
       assertThat(report).contains("The sources agree");
       assertRecovered(expected, sharedCommit);
+
+      // The second recovery needs the ids from before the first, and exceeds its versions.
+      long lastCommit = addPayment(2, 1);
+      readOrders();
+      deleteNodes();
+      cluster.runCommand("recover").requireSuccess();
+      assertPaymentIsCommitted(1, 1);
+      assertThat(addPayment(2, 2)).isGreaterThan(lastCommit + (1L << 36));
     }
   }
 
@@ -228,6 +239,7 @@ class RecoveryTest {
     String port = Integer.toString(cluster.getFirstPort());
     assertThat(runFailing("recover", "--config", outdated.toString(), "--port", port))
         .contains(
+            "shop: its federation had the source archive, which the federation file lacks",
             "together with archive, which the federation file lacks",
             "treasury: its database was written with another mapping");
 
@@ -268,11 +280,24 @@ class RecoveryTest {
   private void assertRecovered(JsonNode expected, long lostVersion) throws Exception {
     assertThat(readOrders()).isEqualTo(expected);
     assertThat(readLedger()).isEqualTo(500);
+    assertPaymentIsCommitted(1, 1);
+    assertThat(readOrders()).isEqualTo(expected);
     ObjectNode stale = Json.createObject().put("expected_version", lostVersion).put("drop", true);
     assertThat(cluster.createClient(0).sendAmendment("orders", 1, stale).status()).isEqualTo(409);
     assertThat(addPayment(1, 2)).isGreaterThan(lostVersion);
     assertThat(readOrders().get(0).get("payments")).hasSize(2);
     assertThat(readLedger()).isEqualTo(1000);
+  }
+
+  /** Also sends the amendment again. */
+  private void assertPaymentIsCommitted(long id, int number) throws Exception {
+    JsonNode status =
+        cluster
+            .createClient(0)
+            .sendGet("/v1/amendments/payment-%d-%d".formatted(id, number))
+            .body();
+    assertThat(status.get("status").asText()).isEqualTo("committed");
+    assertThat(addPayment(id, number)).isEqualTo(status.get("version").asLong());
   }
 
   private void importOrder() throws Exception {
@@ -285,8 +310,8 @@ class RecoveryTest {
   private long addPayment(long id, int number) throws Exception {
     return amendOrder(
         id,
-        "{\"set\": {\"status\": \"PAID\"}, \"insert\": {\"payments\": [{\"n\": %d, \"amount\": 500}]}}"
-            .formatted(number));
+        "{\"amendment_id\": \"payment-%d-%d\", \"set\": {\"status\": \"PAID\"}, \"insert\": {\"payments\": [{\"n\": %<d, \"amount\": 500}]}}"
+            .formatted(id, number));
   }
 
   private long amendOrder(long id, String changes) throws Exception {

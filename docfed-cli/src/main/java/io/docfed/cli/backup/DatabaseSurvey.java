@@ -215,7 +215,9 @@ final class DatabaseSurvey {
           name,
           "its database was written with another mapping than the federation file has, so all its values may read differently; use the latest mapping");
     }
+    checkKnownSources(name, database);
     if (isNewer) {
+      checkAmendmentIds(name, database);
       result.rebaselinedNodes().addAll(localNodes);
     } else if (isEmpty && hasBackup) {
       // The log holds no adopted rows.
@@ -231,6 +233,27 @@ final class DatabaseSurvey {
                     !hasBackup
                         ? ""
                         : isNewer ? ", which the backup lacks" : ", which the backup has"));
+  }
+
+  private void checkKnownSources(String shardName, SurvivingDatabase database) {
+    for (String sourceName : database.listKnownSources()) {
+      if (config.federation().findSource(sourceName) == null) {
+        addDoubt(
+            shardName,
+            "its federation had the source %s, which the federation file lacks; if that was added after the backup, accept this, release its database, and apply the edit again"
+                .formatted(sourceName));
+      }
+    }
+  }
+
+  private void checkAmendmentIds(String shardName, SurvivingDatabase database) {
+    long startNumber = database.readAmendmentIdStart();
+    if (startNumber > log.getHeadNumber()) {
+      addDoubt(
+          shardName,
+          "it has no record of the amendment ids of commits %d to %d, so their status is unknown: they will read as aborted, and must not be sent again"
+              .formatted(log.getHeadNumber() + 1, startNumber));
+    }
   }
 
   private void checkSharedShardsExist(DatabaseState state) {

@@ -84,8 +84,6 @@ public final class RecoverCommand implements Callable<Integer> {
       if (!isDryRun && !skipsStart) {
         pending.startCluster();
         System.err.println(RestoreCommand.ACCOUNT_NOTICE);
-        System.err.println(
-            "The ids of the amendments after the backup are unknown now, although the databases may hold them. Do not resend those amendments.");
         System.out.println("The cluster has recovered. Take a new backup.");
       }
     }

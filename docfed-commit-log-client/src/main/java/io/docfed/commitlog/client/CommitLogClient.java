@@ -213,6 +213,11 @@ final class CommitLogClient implements CommitLog {
   }
 
   @Override
+  public void skipCommitNumbers(long lostNumber, Deadline deadline) {
+    connection.propose(new Command.SkipNumbers(lostNumber), deadline);
+  }
+
+  @Override
   public CaptureLog getCaptureLog() {
     return new CaptureLogClient(this, connection);
   }

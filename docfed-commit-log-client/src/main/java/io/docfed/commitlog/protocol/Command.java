@@ -57,6 +57,9 @@ public sealed interface Command {
   /** Gives the log a positive id, unless it has one. A leader proposes this itself. */
   record AssignLogId(long logId) implements Command {}
 
+  /** Moves the next commit number above those of the lost history that issued lostNumber. */
+  record SkipNumbers(long lostNumber) implements Command {}
+
   /** Stores a chunk of an import's documents, unless the import was abandoned. */
   record UploadImport(ImportChunkId id, byte[] bytes) implements Command {}
 
@@ -140,6 +143,10 @@ public sealed interface Command {
         output.writeByte(10);
         Codecs.writeList(output, chunks, ChangePart::write);
       }
+      case SkipNumbers(long lostNumber) -> {
+        output.writeByte(24);
+        output.writeVarLong(lostNumber);
+      }
       case AssignLogId(long logId) -> {
         output.writeByte(7);
         output.writeVarLong(logId);
@@ -172,6 +179,7 @@ public sealed interface Command {
           new UpdateMetadata(
               input.readVarLong(), input.readVarLong(), Codecs.readMap(input, Command::readValue));
       case 7 -> new AssignLogId(input.readVarLong());
+      case 24 -> new SkipNumbers(input.readVarLong());
       case 8 -> new UploadImport(ImportChunkId.read(input), input.readByteArray());
       case 9 -> new AbandonImport(input.readString());
       case 10 -> new DiscardChunks(Codecs.readList(input, ChangePart::read));

@@ -28,6 +28,9 @@ record CommitGaps(ImmutableSortedMap<Long, Long> nextByPrevious) {
 
   private static final long MAX_PLAUSIBLE_LEAD = 1L << 20;
 
+  /** No log has this many commits between two restores. */
+  private static final long MAX_HISTORY_LENGTH = 1L << 36;
+
   CommitGaps openAfter(long headNumber) {
     return withGap(headNumber, OPEN);
   }
@@ -46,8 +49,20 @@ record CommitGaps(ImmutableSortedMap<Long, Long> nextByPrevious) {
     if (logId == 0) {
       return withGap(headNumber, minNumber);
     }
+    return withGap(headNumber, selectNumber(minNumber, logId));
+  }
+
+  /** Makes the next number exceed those of the history with lostNumber. No gap may be open. */
+  CommitGaps skipHistory(long headNumber, long lostNumber, long logId) {
+    long minNumber = lostNumber + MAX_HISTORY_LENGTH;
+    return getNextNumber(headNumber) >= minNumber
+        ? this
+        : withGap(headNumber, selectNumber(minNumber + MAX_HISTORY_LENGTH, logId));
+  }
+
+  private static long selectNumber(long minNumber, long logId) {
     long start = Math.max(minNumber, MIN_RESTORED_NUMBER);
-    return withGap(headNumber, start + logId % Math.max(1, (NUMBER_LIMIT - start) / GAP_DIVISOR));
+    return start + logId % Math.max(1, (NUMBER_LIMIT - start) / GAP_DIVISOR);
   }
 
   /** Returns the first number of the last gap, or 0. */

@@ -79,6 +79,7 @@ final class Transition {
       case Command.PutMetadata entry -> putMetadata(entry);
       case Command.UpdateMetadata update -> updateMetadata(update);
       case Command.AssignLogId(long logId) -> assignLogId(logId);
+      case Command.SkipNumbers(long lostNumber) -> skipNumbers(lostNumber);
     };
   }
 
@@ -105,6 +106,17 @@ final class Transition {
       state.identity = new LogIdentity(logId, state.identity.origin());
       put(Table.IDENTITY.getStartKey(), Codecs.encode(state.identity::write));
     }
+    return new Decision.Accepted(0);
+  }
+
+  private Decision skipNumbers(long lostNumber) {
+    long headNumber = state.position.number();
+    long logId = state.identity.id();
+    state.gaps =
+        state
+            .gaps
+            .closeAfter(headNumber, time.wallMillis(), logId)
+            .skipHistory(headNumber, lostNumber, logId);
     return new Decision.Accepted(0);
   }
 

@@ -65,7 +65,9 @@ public final class PartialInput {
     return groupings.stream().allMatch(grouping -> grouping.aggregates().isEmpty());
   }
 
-  /** Returns whether a condition that has the value for a group keeps it as the group gains rows. */
+  /**
+   * Returns whether a condition that has the value for a group keeps it as the group gains rows.
+   */
   private static boolean isPreserved(Expression condition, boolean value, Grouping grouping) {
     if (!readsAggregate(condition, grouping)) {
       return true;
@@ -74,7 +76,10 @@ public final class PartialInput {
       case Expression.And _, Expression.Or _ ->
           condition.children().stream().allMatch(child -> isPreserved(child, value, grouping));
       case Expression.Not(Expression operand) -> isPreserved(operand, !value, grouping);
-      case Expression.Comparison(ComparisonOperator operator, Expression left, Expression right) -> {
+      case Expression.Comparison(
+              ComparisonOperator operator,
+              Expression left,
+              Expression right) -> {
         ComparisonOperator expected = value ? operator : operator.negate();
         yield isPreservedBound(left, expected, right, grouping)
             || isPreservedBound(right, expected.commute(), left, grouping);

@@ -21,6 +21,9 @@ public interface StoreProvider {
   /** The directory of a store that {@link #openReadOnly} opens, which must write no file. */
   Path NO_DIRECTORY = Path.of("");
 
+  /** Journal records with this prefix survive {@link #resetSideState}. */
+  String RETAINED_JOURNAL_PREFIX = "retained/";
+
   /** Returns the name that a source's configuration selects. */
   String type();
 
@@ -99,10 +102,10 @@ public interface StoreProvider {
 
   /**
    * Makes a managed external database a newly adopted one: it keeps the owner's rows, and has
-   * position 0, no versions, no staged loads, and only journalRecords in its journal. No store may
-   * be open. If a row does not fit the source's views, this throws SOURCE_ERROR and changes
-   * nothing. After any other failure, the database is unchanged, or opens only after a repeated
-   * call.
+   * position 0, no versions, no staged loads, and only journalRecords and the retained records in
+   * its journal. No store may be open. If a row does not fit the source's views, this throws
+   * SOURCE_ERROR and changes nothing. After any other failure, the database is unchanged, or opens
+   * only after a repeated call.
    */
   default void resetSideState(Schema schema, Shard shard, Map<String, byte[]> journalRecords) {
     throw new DocfedException(

@@ -4,6 +4,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.ReplaceOptions;
 import com.mongodb.client.model.Updates;
+import io.docfed.source.store.StoreProvider;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,11 @@ final class SideCollectionReset {
                 Filters.eq(key),
                 new BsonDocument(SideCollections.VALUE, new BsonBinary(value)),
                 new ReplaceOptions().upsert(true)));
-    journal.deleteMany(Filters.nin(SideCollections.ID, journalRecords.keySet()));
+    journal.deleteMany(
+        Filters.nor(
+            Filters.in(SideCollections.ID, journalRecords.keySet()),
+            FilterTranslator.matchPrefix(
+                SideCollections.ID, StoreProvider.RETAINED_JOURNAL_PREFIX)));
     for (String name : database.getDatabase().listCollectionNames().into(new ArrayList<>())) {
       if (side.isStagedName(name)
           || List.of(side.getVersionsName(), side.getLoadsName(), side.getCheckpointName())

@@ -1,6 +1,7 @@
 package io.docfed.store.postgresql;
 
 import io.docfed.source.mapping.Remapping;
+import io.docfed.source.store.StoreProvider;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -46,8 +47,12 @@ final class SideTableReset {
   private static void clearSideTables(Connection connection, PostgresSettings settings)
       throws SQLException {
     TableChecksums.createIfAbsent(connection, settings);
-    for (String name :
-        List.of(SideTables.JOURNAL, SideTables.DOCUMENTS, SideTables.LOADS, SideTables.CHECKSUMS)) {
+    Sql.of(
+            "DELETE FROM {} WHERE NOT starts_with(key, {})",
+            settings.getSideTable(SideTables.JOURNAL),
+            Sql.bind(StoreProvider.RETAINED_JOURNAL_PREFIX, "text"))
+        .execute(connection);
+    for (String name : List.of(SideTables.DOCUMENTS, SideTables.LOADS, SideTables.CHECKSUMS)) {
       Sql.of("DELETE FROM {}", settings.getSideTable(name)).execute(connection);
     }
     Sql.of(

@@ -18,6 +18,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.source.node.baseline.ValueChecksum;
 import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.migration.UpgradeRecord;
+import io.docfed.source.node.recovery.AmendmentIds;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.Store;
@@ -154,6 +155,10 @@ public final class Rebaseline {
       RebaselineReport report =
           new LogComparison(federation, shard, log, store, lostCommit, requestSink).createReport();
       decision.accept(report);
+      if (lostCommit != 0) {
+        log.skipCommitNumbers(lostCommit, deadline);
+        AmendmentIds.commitMissingIds(store, log, deadline);
+      }
       mapping.activate(deadline);
       storage.recordMapping();
       store.sync();

@@ -1,7 +1,7 @@
 package io.docfed.source.node.rebaseline;
 
 import com.google.common.collect.Iterables;
-import io.docfed.commitlog.CommitLog;
+import com.google.common.primitives.Longs;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.catalog.Shard;
 import io.docfed.source.client.StatusReason;
@@ -12,6 +12,7 @@ import io.docfed.source.node.baseline.ExternalRows;
 import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.lifecycle.ReplicaContext;
 import io.docfed.source.node.storage.ShardStorage;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,14 @@ public final class ReplayGuard {
   /** The journal record with the shard's last commit when a rebaseline reset the database. */
   static final String RESET_KEY = "reset-after";
 
-  /** Precedes the name of a node with replicas whose database has been accepted before. */
-  private static final String ACCEPTED_PREFIX = CommitLog.WRITE_ONCE_PREFIX + "accepted-database/";
+  /** Precedes the name of a node whose database has been accepted before. */
+  private static final String ACCEPTED_PREFIX = "accepted-database/";
+
+  /**
+   * Precedes a shard's name. The value is its last commit before the first such record. Earlier
+   * releases wrote none, so any replica may have applied the commits up to it.
+   */
+  private static final String TRACKING_PREFIX = "accepted-since/";
 
   private final ReplicaContext context;
   private final ExternalRows externalRows;
@@ -53,9 +60,13 @@ public final class ReplayGuard {
                   .formatted(shard.source()));
     }
     if (storage.call(data -> data.readJournalText(Adoption.JOURNAL_KEY) != null)
-        || isNewReplica()
         || Iterables.all(
-            new ShardCommits(context.log(), shard, start, lastCommit, context.lifetime()),
+            new ShardCommits(
+                context.log(),
+                shard,
+                start,
+                findLastForbiddenCommit(lastCommit),
+                context.lifetime()),
             commit -> commit.amendments().isEmpty())) {
       return null;
     }
@@ -67,16 +78,35 @@ public final class ReplayGuard {
                     .formatted(shard)));
   }
 
-  /** A replica may join with a copy of the adopted rows after the first amendments. */
-  private boolean isNewReplica() {
-    return !externalRows.poll().isOnlyReplica()
-        && !context.log().readMetadata(context.lifetime()).containsKey(formatAcceptedKey());
+  /**
+   * Returns the last commit that the node may have applied to its database before. A replica that
+   * has provably applied none may join with a copy of the adopted rows after the first amendments.
+   */
+  private long findLastForbiddenCommit(long lastCommit) {
+    Map<String, byte[]> metadata = context.log().readMetadata(context.lifetime());
+    byte[] trackingStart = metadata.get(TRACKING_PREFIX + context.shard().getName());
+    return trackingStart == null
+            || externalRows.poll().isOnlyReplica()
+            || metadata.containsKey(formatAcceptedKey())
+        ? lastCommit
+        : Longs.fromByteArray(trackingStart);
   }
 
   /** Must precede the node's first answer. */
-  public void recordAcceptance() {
-    if (StoredMapping.hasManagedDatabase(context.shard()) && isNewReplica()) {
-      context.log().putMetadata(formatAcceptedKey(), new byte[1], context.lifetime());
+  public void recordAcceptance(long lastCommit) {
+    if (StoredMapping.hasManagedDatabase(context.shard())) {
+      putIfAbsent(TRACKING_PREFIX + context.shard().getName(), Longs.toByteArray(lastCommit));
+      putIfAbsent(formatAcceptedKey(), new byte[1]);
+    }
+  }
+
+  private void putIfAbsent(String key, byte[] value) {
+    if (!context.log().readMetadata(context.lifetime()).containsKey(key)) {
+      context
+          .log()
+          .updateMetadata(
+              metadata -> metadata.containsKey(key) ? Map.of() : Map.of(key, Optional.of(value)),
+              context.lifetime());
     }
   }
 

@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps in an external database's journal, for each other shard, the last applied commit that has
- * changed both. {@link AgreementCheck} compares these records if the commit log is lost. For the
- * thread that applies commits.
+ * changed both. {@link AgreementCheck} compares these records if the commit log is lost. Also adds
+ * the {@link AmendmentIds}. For the thread that applies commits.
  */
 public final class SharedCommits {
   private static final String PREFIX = "shared-commit/";
@@ -46,9 +46,11 @@ public final class SharedCommits {
     Map<String, byte[]> puts = new HashMap<>(update.puts());
     if (!hasStartRecord) {
       puts.put(START_KEY, Longs.toByteArray(store.getPosition()));
+      puts.put(AmendmentIds.START_KEY, Longs.toByteArray(AmendmentIds.readStartNumber(store)));
       hasStartRecord = true;
     }
     for (Commit commit : commits) {
+      AmendmentIds.addRecord(puts, commit);
       ByteWriter position = new ByteWriter(2 * ByteWriter.MAX_VARINT_BYTES);
       commit.position().write(position);
       for (String shardName : commit.otherShardNames()) {

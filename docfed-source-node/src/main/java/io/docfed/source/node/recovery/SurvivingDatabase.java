@@ -57,6 +57,16 @@ public final class SurvivingDatabase implements AutoCloseable {
                 data.intents.listSnapshotsById()));
   }
 
+  /** See {@link KnownSources}. */
+  public List<String> listKnownSources() {
+    return storage.call(KnownSources::read);
+  }
+
+  /** Returns the number above which the database has the id of every amendment that it holds. */
+  public long readAmendmentIdStart() {
+    return storage.call(data -> AmendmentIds.readStartNumber(data.store));
+  }
+
   /**
    * Returns documents that commits above afterNumber have changed here: those that have
    * before-images, and the first maxCount by {@code _version} if the shard stores it.

@@ -1,0 +1,124 @@
+package io.docfed.source.node.recovery;
+
+import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Futures;
+import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.LogHead;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.TransactionRequest;
+import io.docfed.model.Deadline;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreProvider;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The ids of the amendments that an external database holds, in its journal. A log that has lost
+ * those amendments gets a commit without changes for each id, which then never commits again.
+ */
+public final class AmendmentIds {
+  /** Precedes a commit number. */
+  private static final String PREFIX = StoreProvider.RETAINED_JOURNAL_PREFIX + "id/";
+
+  /** Holds the position at which the records began: that of a copy, a release or an upgrade. */
+  static final String START_KEY = StoreProvider.RETAINED_JOURNAL_PREFIX + "ids-start";
+
+  /** The documents of one batch commit concurrently. */
+  private static final int BATCH_SIZE = 256;
+
+  private record Entry(LogPosition position, DocumentId documentId, AmendmentInfo info) {
+    static Entry decode(byte[] encoded) {
+      ByteReader input = new ByteReader(encoded);
+      return new Entry(LogPosition.read(input), DocumentId.read(input), AmendmentInfo.read(input));
+    }
+  }
+
+  private AmendmentIds() {}
+
+  /** Adds the record of a commit, if it has an amendment id, without the user's reason. */
+  static void addRecord(Map<String, byte[]> puts, Commit commit) {
+    if (commit instanceof Commit.Transaction && !commit.amendments().isEmpty()) {
+      Commit.Amendment amendment = commit.amendments().getFirst();
+      AmendmentInfo info = amendment.info();
+      ByteWriter output = new ByteWriter();
+      commit.position().write(output);
+      amendment.documentId().write(output);
+      new AmendmentInfo(info.amendmentId(), info.bodyHash(), info.kind(), info.user(), null)
+          .write(output);
+      String digits = Long.toString(commit.getNumber());
+      puts.put(PREFIX + "0".repeat(16 - digits.length()) + digits, output.toByteArray());
+    }
+  }
+
+  /** Returns the number above which the store has the id of every amendment that it holds. */
+  static long readStartNumber(Store store) {
+    AtomicLong number = new AtomicLong(store.getPosition());
+    store.scanJournal(START_KEY, (_, value) -> number.set(Longs.fromByteArray(value)));
+    return number.get();
+  }
+
+  /** Commits each of the store's ids that the log lacks. Can be repeated. */
+  public static void commitMissingIds(Store store, CommitLog log, Deadline deadline) {
+    List<Entry> batch = new ArrayList<>();
+    store.scanJournal(
+        PREFIX,
+        (_, value) -> {
+          batch.add(Entry.decode(value));
+          if (batch.size() == BATCH_SIZE) {
+            commitBatch(batch, log, deadline);
+            batch.clear();
+          }
+        });
+    commitBatch(batch, log, deadline);
+  }
+
+  private static void commitBatch(List<Entry> batch, CommitLog log, Deadline deadline) {
+    if (batch.isEmpty() || log.containsPosition(batch.getLast().position(), deadline)) {
+      return;
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<?>> results = new ArrayList<>();
+      for (Collection<Entry> entries : Multimaps.index(batch, Entry::documentId).asMap().values()) {
+        results.add(
+            executor.submit(() -> entries.forEach(entry -> commitId(entry, log, deadline))));
+      }
+      results.forEach(Futures::getUnchecked);
+    }
+  }
+
+  /** The commit is an update, because a create or a drop without rows would mislead its readers. */
+  private static void commitId(Entry entry, CommitLog log, Deadline deadline) {
+    AmendmentInfo lost = entry.info();
+    AmendmentInfo info =
+        new AmendmentInfo(
+            lost.amendmentId(),
+            lost.bodyHash(),
+            AmendmentInfo.Kind.UPDATE,
+            lost.user(),
+            "recovered from a database: the %s of commit %d, whose changes and reason were lost with the commit log"
+                .formatted(lost.kind().name().toLowerCase(Locale.ROOT), entry.position().number()));
+    List<DocumentWrite> writes = List.of(new DocumentWrite(entry.documentId(), info, List.of()));
+    Decision decision;
+    do {
+      LogHead head = log.readHead(deadline);
+      decision =
+          log.commitTransaction(
+              new TransactionRequest(head.position().number(), head.epoch(), writes), deadline);
+    } while (decision instanceof Decision.Conflict || decision instanceof Decision.Aborted);
+  }
+}

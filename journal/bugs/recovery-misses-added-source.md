@@ -1,0 +1,11 @@
+# A recovery omits a source that was added after the backup
+
+Fixed.
+
+**How it showed.** A source is added after the backup, and no commit changes it together with another. With the cluster's directory lost, `docfed recover` used the backup's federation file, reported that the sources agree, and answers lacked that source's documents.
+
+**Cause.** A database knew other sources only through shared commits.
+
+**Fix.** Each managed database records the names of all sources before its node answers (`KnownSources`). A name that the federation file lacks is a doubt.
+
+**Test.** `RecoveryTest.refusesToOverwriteANewerEmbeddedStoreOrToOmitASourceOrABackup`.
