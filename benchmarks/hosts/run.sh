@@ -27,7 +27,8 @@ The steps, by default all in this order:
   rates         1.5, 2.25 and 3.4 times the rate
   stop          stop the nodes, and keep their data
 
-Every machine needs Linux, Java 25 and a login without a password. The first driver also needs curl.
+Every machine needs Linux, Java 25 and a login without a password. The first driver also needs curl, and this machine Python 3.
+Each step ends with a table of where the machines' time went.
 USAGE
 }
 
@@ -102,28 +103,50 @@ stop_host() {
   run_step "$1" stop >/dev/null
 }
 
-# Runs a driver, or samples a server during the measured period. Reads the variables of measure_traffic.
-take_part_in_run() {
-  local index
+start_recording() {
+  run_step "$1" record
+}
+
+# Reads the variables of summarize_machines.
+fetch_counters() {
+  run_step "$1" report "${report_arguments[@]}" >"$output_directory/$phase/$1.counters"
+}
+
+# The arguments after the phase's name are those of the step report.
+summarize_machines() {
+  local phase=$1 report_arguments=("${@:2}")
+  mkdir -p "$output_directory/$phase"
+  run_for_each fetch_counters "${servers[@]}" "${drivers[@]}"
+  "$root/benchmarks/hosts/summarize.py" "$output_directory/$phase" | tee -a "$output_directory/$phase.txt"
+}
+
+# Runs a step on the first driver, and reports when the machines finished their parts.
+measure_phase() {
+  local phase=$1 start_time=$EPOCHSECONDS
+  run_step "${drivers[0]}" "$2" | tee "$output_directory/$phase.txt"
+  summarize_machines "$phase" "$start_time" "$EPOCHSECONDS" 1 finish
+}
+
+# Reads the variables of measure_traffic.
+run_driver() {
+  local index status=0
   for index in "${!drivers[@]}"; do
-    if [[ ${drivers[index]} == "$1" ]]; then
-      local status=0
-      run_step "$1" drive "$name" "$index" "$run_rate" "$run_seconds" "${bench_options[@]}" || status=$?
-      run_remotely "$1" "cd results && tar -c $name.$index.*" | tar -x -C "$output_directory/$name"
-      return $status
-    fi
+    [[ ${drivers[index]} != "$1" ]] || break
   done
-  echo "$1 $(run_step "$1" sample "$name" 35 $((run_seconds - 5)))" >>"$output_directory/$name/machines.txt"
+  run_step "$1" drive "$name" "$index" "$run_rate" "$run_seconds" "${bench_options[@]}" || status=$?
+  run_remotely "$1" "cd results && tar -c $name.$index.*" | tar -x -C "$output_directory/$name"
+  return $status
 }
 
 measure_traffic() {
-  local name=$1 run_rate=$2 run_seconds=$3 bench_options=("${@:4}")
+  local name=$1 run_rate=$2 run_seconds=$3 bench_options=("${@:4}") first_search_ms
   rm -rf "${output_directory:?}/$name"
   mkdir "$output_directory/$name"
-  run_for_each take_part_in_run "${drivers[@]}" "${servers[@]}"
+  run_for_each run_driver "${drivers[@]}"
   "$root/docfed" bench merge "$output_directory/$name"/*.json --output "$output_directory/$name.json" | tee "$output_directory/$name.txt"
-  awk -v rate="$run_rate" '{ cores += $5 } END { printf "process CPU of all nodes: %.1f ms a search\n", cores * 1000 / rate }' \
-    "$output_directory/$name/machines.txt" | tee -a "$output_directory/$name.txt"
+  "$root/docfed" bench breakdown "$output_directory/$name"/*.trace | tee -a "$output_directory/$name.txt"
+  first_search_ms=$(sed -nE '1s/.*"epoch_ms":([0-9]+).*/\1/p' "$output_directory/$name/$name.1.trace")
+  summarize_machines "$name" $((first_search_ms / 1000)) $((first_search_ms / 1000 + run_seconds)) 1
 }
 
 mkdir -p "$output_directory"
@@ -141,8 +164,9 @@ for step in "${steps[@]}"; do
       ;;
     load)
       run_for_each start_host "${servers[@]}"
-      run_step "${drivers[0]}" load | tee "$output_directory/load.txt"
-      run_step "${drivers[0]}" wait-for-views | tee "$output_directory/views.txt"
+      run_for_each start_recording "${servers[@]}" "${drivers[@]}"
+      measure_phase load load
+      measure_phase views wait-for-views
       ;;
     main) measure_traffic main "$rate" "$duration_seconds" --probes 25 --cross-checks 5 --verify-time 60 ;;
     uncompressed) measure_traffic uncompressed "$rate" "$short_duration_seconds" --compression none ;;
@@ -152,6 +176,6 @@ for step in "${steps[@]}"; do
         measure_traffic "rate-$((rate * percent / 100))" $((rate * percent / 100)) "$short_duration_seconds"
       done
       ;;
-    stop) run_for_each stop_host "${servers[@]}" ;;
+    stop) run_for_each stop_host "${servers[@]}" "${drivers[@]}" ;;
   esac
 done
