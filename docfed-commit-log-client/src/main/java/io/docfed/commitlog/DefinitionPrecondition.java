@@ -11,30 +11,40 @@ import java.util.Map;
  * commit may have changed that data.
  *
  * @param idSnapshot no create or import may follow this snapshot
+ * @param importSnapshot no import or baseline may follow this snapshot
  * @param snapshotsByShard no commit of the shard with that name may follow its snapshot
  */
-public record DefinitionPrecondition(long idSnapshot, Map<String, Long> snapshotsByShard) {
+public record DefinitionPrecondition(
+    long idSnapshot, long importSnapshot, Map<String, Long> snapshotsByShard) {
   public static final DefinitionPrecondition NONE =
-      new DefinitionPrecondition(Long.MAX_VALUE, Map.of());
+      new DefinitionPrecondition(Long.MAX_VALUE, Long.MAX_VALUE, Map.of());
 
   public static DefinitionPrecondition forIds(long snapshot) {
-    return new DefinitionPrecondition(snapshot, Map.of());
+    return new DefinitionPrecondition(snapshot, Long.MAX_VALUE, Map.of());
+  }
+
+  public static DefinitionPrecondition forImports(long snapshot) {
+    return new DefinitionPrecondition(Long.MAX_VALUE, snapshot, Map.of());
   }
 
   public static DefinitionPrecondition forShard(String shardName, long snapshot) {
-    return new DefinitionPrecondition(Long.MAX_VALUE, Map.of(shardName, snapshot));
+    return new DefinitionPrecondition(Long.MAX_VALUE, Long.MAX_VALUE, Map.of(shardName, snapshot));
   }
 
   /** Returns the precondition that holds if both do. */
   public DefinitionPrecondition and(DefinitionPrecondition other) {
     Map<String, Long> merged = new HashMap<>(snapshotsByShard);
     other.snapshotsByShard.forEach((name, snapshot) -> merged.merge(name, snapshot, Math::min));
-    return new DefinitionPrecondition(Math.min(idSnapshot, other.idSnapshot), merged);
+    return new DefinitionPrecondition(
+        Math.min(idSnapshot, other.idSnapshot),
+        Math.min(importSnapshot, other.importSnapshot),
+        merged);
   }
 
-  /** {@code lastIdCommit} is the last commit that may have added an id. */
-  public boolean isMet(long lastIdCommit, Map<String, Long> lastCommitByShard) {
-    return lastIdCommit <= idSnapshot
+  /** {@code lastBulkChange} is at least the number of the last import or baseline. */
+  public boolean isMet(long lastBulkChange, long lastCreate, Map<String, Long> lastCommitByShard) {
+    return Math.max(lastBulkChange, lastCreate) <= idSnapshot
+        && lastBulkChange <= importSnapshot
         && snapshotsByShard.entrySet().stream()
             .allMatch(
                 entry -> lastCommitByShard.getOrDefault(entry.getKey(), 0L) <= entry.getValue());
@@ -42,11 +52,12 @@ public record DefinitionPrecondition(long idSnapshot, Map<String, Long> snapshot
 
   public void write(ByteWriter output) {
     output.writeVarLong(idSnapshot);
+    output.writeVarLong(importSnapshot);
     Codecs.writeMap(output, snapshotsByShard, ByteWriter::writeVarLong);
   }
 
   public static DefinitionPrecondition read(ByteReader input) {
     return new DefinitionPrecondition(
-        input.readVarLong(), Codecs.readMap(input, ByteReader::readVarLong));
+        input.readVarLong(), input.readVarLong(), Codecs.readMap(input, ByteReader::readVarLong));
   }
 }

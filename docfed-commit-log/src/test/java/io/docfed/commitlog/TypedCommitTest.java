@@ -172,6 +172,19 @@ class TypedCommitTest {
         .isEqualTo(new Decision.Accepted(4));
   }
 
+  @Test
+  void definitionThatDependsOnImportsIsRefusedOnlyAfterAnImport() {
+    long imported =
+        log.commitImport("first", 0, Map.of("east", new byte[0]), _ -> false, NO_DEADLINE);
+    log.commitTransaction(
+        createTransaction(createWrite("create", 2, Kind.CREATE, "west")), NO_DEADLINE);
+
+    assertThat(commitDefinitionIf(DefinitionPrecondition.forImports(imported - 1)))
+        .isEqualTo(CONFLICT);
+    assertThat(commitDefinitionIf(DefinitionPrecondition.forImports(imported)))
+        .isEqualTo(new Decision.Accepted(3));
+  }
+
   private Decision commitDefinition(long version, int content) {
     return log.commitDefinition(
         version, new byte[] {(byte) content}, DefinitionPrecondition.NONE, NO_DEADLINE);

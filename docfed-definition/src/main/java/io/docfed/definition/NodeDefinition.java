@@ -14,4 +14,9 @@ public record NodeDefinition(
   public long getVersion() {
     return definition.version();
   }
+
+  /** Returns whether the node is in the definition, or is this process and a learner. */
+  public boolean runsNode(String name) {
+    return topology.nodes().stream().anyMatch(node -> node.name().equals(name));
+  }
 }

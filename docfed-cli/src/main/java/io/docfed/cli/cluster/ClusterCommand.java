@@ -17,6 +17,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       UpCommand.class,
       ApplyCommand.class,
+      ScaleCommand.class,
       VersionsCommand.class,
       StatusCommand.class,
       ProfileCommand.class,

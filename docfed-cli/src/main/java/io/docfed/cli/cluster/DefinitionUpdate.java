@@ -156,16 +156,14 @@ final class DefinitionUpdate implements AutoCloseable {
 
   private void checkRunningNodesStay(ClusterConfig config, NodeProcesses processes) {
     for (NodeConfig node : previous.nodes()) {
-      String source = node.node().source();
-      boolean isRemovable =
-          source != null
-              && (config.federation().findSource(source) == null
-                  || change.getActive().findNode(node.getName()) == null);
-      if (!isRemovable
-          && config.nodes().stream().noneMatch(retained -> retained.node().equals(node.node()))
-          && processes.findProcess(node.getName()).isPresent()) {
+      boolean isMoved =
+          config.nodes().stream()
+              .anyMatch(
+                  next ->
+                      next.getName().equals(node.getName()) && !next.node().equals(node.node()));
+      if (isMoved && processes.findProcess(node.getName()).isPresent()) {
         throw new CommandException(
-            "these options remove or move the running node "
+            "these options move the running node "
                 + node.getName()
                 + "; run `docfed cluster down` first");
       }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -224,9 +225,25 @@ public record LocalLayout(
               + ", expected a multiple of --view-replicas, which is "
               + replicas);
     }
-    return IntStream.range(0, nodeCount)
-        .mapToObj(slot -> createViewNode(slot / replicas, slot % replicas, HOST, slot))
-        .toList();
+    // A running node keeps its port, and a retired one may still be draining on its own.
+    Map<String, Integer> slotsByName = new HashMap<>();
+    for (Topology.Node node : previous.getNodes(Topology.Role.VIEW)) {
+      int basePort = previous.getNodes(Topology.Role.COMMIT_LOG).getFirst().port() - LOG_OFFSET;
+      slotsByName.put(node.name(), basePort + PORT_COUNT - 1 - node.port());
+    }
+    PrimitiveIterator.OfInt freeSlots =
+        IntStream.iterate(0, slot -> slot + 1)
+            .filter(slot -> !slotsByName.containsValue(slot))
+            .iterator();
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (int index = 0; index < nodeCount; index++) {
+      Integer slot =
+          slotsByName.get(createViewNode(index / replicas, index % replicas, HOST, 0).getName());
+      nodes.add(
+          createViewNode(
+              index / replicas, index % replicas, HOST, slot == null ? freeSlots.nextInt() : slot));
+    }
+    return nodes;
   }
 
   private int chooseReplicaCount(Shard shard, @Nullable ClusterConfig previous) {
@@ -235,6 +252,13 @@ public record LocalLayout(
         previous == null
             ? 0
             : previous.getTopology().getReplicas(source.name(), shard.number()).size();
+    if (storedCount > 0
+        && source.store().getProperties().hasExternalDatabase()
+        && !source.readOnly()
+        && replicaCount != null) {
+      // Each replica needs a database of its own, which only the administrator can add.
+      return storedCount;
+    }
     int declaredCount =
         Objects.requireNonNullElse(shard.getRange().replicaCount(), source.replicaCount());
     return Objects.requireNonNullElse(replicaCount, Math.max(declaredCount, storedCount));

@@ -183,6 +183,15 @@ public final class NodeProcesses {
     stopProcesses(names, STOP_TIMEOUT);
   }
 
+  /** Deletes the data of a node that has stopped permanently. Its log stays. */
+  public void deleteNode(String nodeName) throws IOException {
+    DurableFiles.deleteDirectory(directory.getNodeDirectory(nodeName));
+    for (Path file :
+        List.of(getPidFile(nodeName), getLogOffsetFile(nodeName), getConfigHashFile(nodeName))) {
+      Files.deleteIfExists(file);
+    }
+  }
+
   /** Throws if one of the nodes has exited. */
   void checkRunning(List<NodeConfig> nodes) {
     for (NodeConfig node : nodes) {

@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Restarts nodes one at a time, each once the rest of its group is ready. */
 final class RollingRestart {
@@ -31,11 +30,11 @@ final class RollingRestart {
         Comparator.<NodeConfig, Boolean>comparing(node -> node.getRole() == Topology.Role.MEDIATOR)
             .thenComparing(node -> node.getRole() == Topology.Role.VIEW)
             .thenComparing(node -> !unreadyMediators.contains(node))
-            .thenComparingInt(node -> listGroup(cluster, node).indexOf(node));
+            .thenComparingInt(node -> cluster.getConfig().listGroup(node).indexOf(node));
     for (NodeConfig node : nodes.stream().sorted(order).toList()) {
       Progress progress = new Progress("Restarting " + node.getName());
       List<NodeConfig> peers =
-          listGroup(cluster, node).stream().filter(peer -> !peer.equals(node)).toList();
+          cluster.getConfig().listGroup(node).stream().filter(peer -> !peer.equals(node)).toList();
       for (NodeConfig peer : peers) {
         Deadline warmUpEnd = warmUpEnds.get(peer);
         if (warmUpEnd != null && !warmUpEnd.isExpired()) {
@@ -63,16 +62,6 @@ final class RollingRestart {
     return cluster.fetchStatuses(mediators).stream()
         .filter(status -> !status.isReady())
         .map(NodeStatus::node)
-        .toList();
-  }
-
-  /** Returns the node and those that can take over its work. */
-  private static List<NodeConfig> listGroup(LocalCluster cluster, NodeConfig node) {
-    return cluster.getConfig().getNodes(node.getRole()).stream()
-        .filter(
-            peer ->
-                Objects.equals(peer.node().source(), node.node().source())
-                    && peer.node().shardIndex() == node.node().shardIndex())
         .toList();
   }
 }

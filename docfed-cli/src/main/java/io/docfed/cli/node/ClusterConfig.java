@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -272,6 +273,16 @@ public record ClusterConfig(
 
   public List<NodeConfig> getNodes(Topology.Role role) {
     return nodes.stream().filter(node -> node.getRole() == role).toList();
+  }
+
+  /** Returns the nodes that can take over the work of {@code node}, and itself if it is listed. */
+  public List<NodeConfig> listGroup(NodeConfig node) {
+    return getNodes(node.getRole()).stream()
+        .filter(
+            peer ->
+                Objects.equals(peer.node().source(), node.node().source())
+                    && peer.node().shardIndex() == node.node().shardIndex())
+        .toList();
   }
 
   public List<NodeConfig> listNodesOnHost(String host) {

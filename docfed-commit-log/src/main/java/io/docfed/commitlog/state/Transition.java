@@ -235,8 +235,7 @@ final class Transition {
       return new Decision.Duplicate(0, existing);
     }
     if (change.version() != state.definitionVersion + 1
-        || !precondition.isMet(
-            Math.max(state.lastBulkChange, state.lastCreate), state.lastCommitByShard)) {
+        || !precondition.isMet(state.lastBulkChange, state.lastCreate, state.lastCommitByShard)) {
       return new Decision.Conflict();
     }
     long number = appendBulkChange(change);

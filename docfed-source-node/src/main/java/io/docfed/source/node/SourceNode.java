@@ -51,6 +51,7 @@ public final class SourceNode implements AutoCloseable {
   private final ShardStorage storage;
   private final Transport transport;
   private final CommitLog log;
+  private final OtherReplicas otherReplicas;
   private final ExternalRows externalRows;
   private final ReplicaLifecycle follower;
   private final DatabaseTransition transition;
@@ -77,18 +78,16 @@ public final class SourceNode implements AutoCloseable {
     Shard shard = getShard(federation, node);
     storage = new ShardStorage(federation.getSchema(), shard, directory);
 
-    List<Topology.Node> replicaNodes =
-        topology.getReplicas(shard.source().name(), shard.number()).stream()
-            .filter(replica -> !replica.equals(node))
-            .toList();
-    List<Peer> replicas = replicaNodes.stream().map(transport::connect).toList();
+    otherReplicas = new OtherReplicas(topology, node, transport);
+    List<Peer> replicas = otherReplicas.getPeers();
     PartitionValidator partitionGate =
         new PartitionValidator(
             new PartitionCheck(federation, shard, topology, transport, storage), storage);
     ReplicaContext context =
         new ReplicaContext(shard, log, state, storage, Deadline.createUnlimited());
     externalRows =
-        ExternalRows.create(federation, context, new AdoptionPoll(transport, replicaNodes));
+        ExternalRows.create(
+            federation, context, new AdoptionPoll(transport, otherReplicas.getNodes()));
     follower = new ReplicaLifecycle(context, externalRows, partitionGate, replicas);
     followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
     MappingCheck mappingCheck =
@@ -205,6 +204,11 @@ public final class SourceNode implements AutoCloseable {
 
   public ShardStorage getStorage() {
     return storage;
+  }
+
+  /** Adopts the replicas of a later definition. A node of an external database must reopen. */
+  public void updateReplicas(Topology topology) {
+    otherReplicas.update(topology);
   }
 
   /** See {@link DatabaseTransition#acceptsWrites}. */

@@ -7,6 +7,7 @@ import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.host.CallAdmission;
 import io.docfed.definition.host.DefinitionHost;
+import io.docfed.definition.host.Retirement;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Routes;
@@ -35,6 +36,7 @@ public final class ViewNode implements AutoCloseable {
   private final Path directory;
   private final BuildSettings settings;
   private final DefinitionHost definitionHost;
+  private final Retirement retirement = new Retirement();
   private volatile @Nullable ViewHost host;
   private Closer resources = Closer.create();
   private long version;
@@ -75,13 +77,17 @@ public final class ViewNode implements AutoCloseable {
   }
 
   private boolean switchTo(NodeDefinition definition) throws IOException {
-    if (definition.getVersion() == version) {
+    boolean isAssigned = definition.runsNode(bootstrap.nodeName());
+    if (isAssigned
+        ? host != null && definition.getVersion() == version
+        : host != null && retirement.isServing(0)) {
       return true;
     }
+    retirement.reset();
     Closer previousResources = resources;
     resources = Closer.create();
     try (previousResources) {
-      if (definition.definition().findNode(bootstrap.nodeName()) == null) {
+      if (!isAssigned) {
         definitionHost
             .getGate()
             .close(

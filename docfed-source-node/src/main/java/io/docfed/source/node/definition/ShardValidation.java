@@ -131,7 +131,7 @@ final class ShardValidation implements AutoCloseable {
     DefinitionPrecondition precondition = DefinitionPrecondition.NONE;
     if (changesReplicas() && before != null) {
       // An import that only the previous replicas hold must not follow.
-      precondition = DefinitionPrecondition.forIds(snapshot.number());
+      precondition = DefinitionPrecondition.forImports(snapshot.number());
     }
     if (addsIds()) {
       precondition = precondition.and(DefinitionPrecondition.forIds(recheckIds(node, deadline)));
@@ -157,10 +157,12 @@ final class ShardValidation implements AutoCloseable {
     return !listReplicaNames(active).equals(listReplicaNames(proposed));
   }
 
+  /** Omits a learner, which only its own topology has. */
   private Set<String> listReplicaNames(NodeDefinition definition) {
-    return definition.topology().getReplicas(shard.source().name(), shard.number()).stream()
-        .map(Topology.Node::name)
-        .collect(Collectors.toSet());
+    return new Topology(definition.definition().nodes())
+        .getReplicas(shard.source().name(), shard.number()).stream()
+            .map(Topology.Node::name)
+            .collect(Collectors.toSet());
   }
 
   /** A read-only source that is widened fails only the subqueries that return a shared id. */

@@ -12,6 +12,7 @@ import io.docfed.definition.Proposal;
 import io.docfed.definition.change.Vote;
 import io.docfed.definition.host.CallAdmission;
 import io.docfed.definition.host.DefinitionHost;
+import io.docfed.definition.host.Retirement;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
@@ -64,6 +65,7 @@ public final class SourceHost implements AutoCloseable {
   private final Companion companion;
   private final DefinitionHost host;
   private final ProposalMarker marker;
+  private final Retirement retirement = new Retirement();
   private volatile @Nullable NodeDefinition active;
   private volatile @Nullable OpenNode runtime;
   private volatile StatusReason closedReason =
@@ -130,7 +132,11 @@ public final class SourceHost implements AutoCloseable {
 
   private boolean switchTo(NodeDefinition definition) throws IOException {
     active = definition;
-    if (definition.definition().findNode(bootstrap.nodeName()) == null) {
+    if (!definition.runsNode(bootstrap.nodeName())) {
+      if (servesEarlierVersion(definition)) {
+        closeCompanion();
+        return true;
+      }
       runProposal(definition.getVersion());
       return runtime == null;
     }
@@ -145,11 +151,29 @@ public final class SourceHost implements AutoCloseable {
     return current.node().acceptsWrites();
   }
 
+  /** Returns whether the node was removed from a shard whose requests it still answers. */
+  private boolean servesEarlierVersion(NodeDefinition definition) {
+    OpenNode current = runtime;
+    return current != null
+        && servedVersion != 0
+        && requestedProposal == null
+        && servedVersion >= definition.definition().history().oldestCompatibleVersion()
+        && !hasExternalDatabase(getShard(current.definition()).source())
+        && retirement.isServing(current.node().getStatus().servedRequestCount());
+  }
+
+  private static boolean hasExternalDatabase(Source source) {
+    return source.store().getProperties().hasExternalDatabase();
+  }
+
   private void activate(NodeDefinition definition) throws IOException {
     checkPlacement(definition);
+    retirement.reset();
+    requestedProposal = null;
     OpenNode current = runtime;
     if (current != null && !needsReopen(current, definition)) {
       marker.keepFiles();
+      current.node().updateReplicas(definition.topology());
       current.binding().advanceTo(definition.getVersion());
     } else {
       current = reopen(definition, definition.getVersion());
@@ -160,7 +184,9 @@ public final class SourceHost implements AutoCloseable {
     servedVersion = definition.getVersion();
     current.node().setFirstSnapshot(getFirstSnapshot(definition));
     openGate(current, definition);
-    restartCompanion(definition);
+    if (definition.definition().findNode(bootstrap.nodeName()) != null) {
+      restartCompanion(definition);
+    }
     LOG.info(
         "Node {} runs version {} of the cluster definition", bootstrap.nodeName(), servedVersion);
   }
@@ -194,15 +220,15 @@ public final class SourceHost implements AutoCloseable {
     Shard shard = getShard(next);
     Source source = shard.source();
     boolean comparesIds =
-        source.store().getProperties().hasExternalDatabase()
-            && (source.readOnly() || !current.node().isReady());
+        hasExternalDatabase(source) && (source.readOnly() || !current.node().isReady());
     // The skipped versions may have added and dropped a part, which their commits have.
     boolean mayMeetDroppedPart =
         next.getVersion() > current.binding().getVersion() + 1
             && next.federation().getSchema().hasDroppedParts();
     return mayMeetDroppedPart
         || !getShard(opened).source().hasSameDefinition(source)
-        || !listReplicas(opened, shard).equals(listReplicas(next, shard))
+        || (hasExternalDatabase(source)
+            && !listReplicas(opened, shard).equals(listReplicas(next, shard)))
         || !Objects.equals(findRebaseline(opened, source), findRebaseline(next, source))
         || (comparesIds && !listPartitions(opened).equals(listPartitions(next)));
   }
@@ -407,9 +433,9 @@ public final class SourceHost implements AutoCloseable {
     try {
       ShardValidation checks = getValidation(known, proposal);
       checks.checkDatabase(call.getDeadline());
-      return known.definition().findNode(bootstrap.nodeName()) == null
-          ? voteAsAddedNode(checks, call.getDeadline())
-          : checks.vote(findNode(), call.getDeadline());
+      return known.runsNode(bootstrap.nodeName())
+          ? checks.vote(findNode(), call.getDeadline())
+          : voteAsAddedNode(checks, call.getDeadline());
     } catch (DocfedException e) {
       return switch (e.getCode()) {
         case SOURCE_ERROR, INVALID_REQUEST -> new Vote.Refused(e.getMessage());

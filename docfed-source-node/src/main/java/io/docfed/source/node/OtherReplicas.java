@@ -1,0 +1,55 @@
+package io.docfed.source.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.docfed.rpc.Peer;
+import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * The other replicas of a node's shard. The lists follow {@link #update}, so that a change of the
+ * placement does not reopen the store. Thread-safe.
+ */
+final class OtherReplicas {
+  private final Topology.Node own;
+  private final Transport transport;
+  private final List<Topology.Node> nodes = new CopyOnWriteArrayList<>();
+  private final List<Peer> peers = new CopyOnWriteArrayList<>();
+
+  OtherReplicas(Topology topology, Topology.Node own, Transport transport) {
+    this.own = own;
+    this.transport = transport;
+    update(topology);
+  }
+
+  List<Topology.Node> getNodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  List<Peer> getPeers() {
+    return Collections.unmodifiableList(peers);
+  }
+
+  synchronized void update(Topology topology) {
+    List<Topology.Node> current =
+        topology.getReplicas(requireNonNull(own.source()), own.shardIndex()).stream()
+            .filter(replica -> !replica.name().equals(own.name()))
+            .toList();
+    for (Topology.Node node : current) {
+      if (!nodes.contains(node)) {
+        nodes.add(node);
+        peers.add(transport.connect(node));
+      }
+    }
+    nodes.retainAll(current);
+    for (Peer peer : List.copyOf(peers)) {
+      if (!current.contains(peer.getNode())) {
+        peers.remove(peer);
+        peer.close();
+      }
+    }
+  }
+}
