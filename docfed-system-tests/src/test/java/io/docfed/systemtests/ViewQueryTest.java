@@ -268,10 +268,7 @@ class ViewQueryTest {
 
   @Test
   void skipsShardsByBoundsUntilACommitChangesThem() throws IOException {
-    start();
-    federation
-        .getViews()
-        .setShards(Collections.nCopies(4, ShardState.REMOTE).toArray(ShardState[]::new));
+    startFourShards();
     String sql = "SELECT count(*) FROM orders WHERE day BETWEEN 120 AND 180";
     LongSupplier callCount = () -> executeAndCompare(sql).summary().stats().subqueryCount();
     Polling.waitUntil("the bounds are known", () -> callCount.getAsLong() == 1);
@@ -281,6 +278,69 @@ class ViewQueryTest {
     federation.recordCommit(DocumentId.of(350));
     assertThat(callCount.getAsLong()).isEqualTo(2);
     Polling.waitUntil("the bounds are read again", () -> callCount.getAsLong() == 1);
+  }
+
+  @Test
+  void keepsBoundsThroughTheCommitsThatItHasFollowed() throws IOException {
+    startFourShards();
+    String sql = "SELECT count(*) FROM orders d WHERE day BETWEEN 120 AND 180";
+    Polling.waitUntil("the bounds are known", () -> countCalls(sql) == 1);
+    DocumentId id = DocumentId.of(350);
+
+    federation.recordCommit(id);
+    federation.followCommit(id, "day", 181);
+    assertThat(countCalls(sql)).isEqualTo(1);
+    federation.recordCommit(id);
+    assertThat(countCalls(sql)).as("before the follower has read the commit").isEqualTo(2);
+    federation.followCommit(id, "day", 500);
+    assertThat(countCalls(sql)).isEqualTo(1);
+    assertThat(countCalls(sql + " AND " + FAILED)).as("in a filtered view").isEqualTo(1);
+    federation.recordCommit(id);
+    federation.followCommit(id, "day", 180);
+    assertThat(countCalls(sql)).isEqualTo(2);
+  }
+
+  @Test
+  void orderByFieldThatFollowsTheIdentityAsksOnlyTheShardsOfItsPage() throws IOException {
+    startFourShards();
+    String sql = "SELECT id FROM orders WHERE code = 'c1' ORDER BY day ";
+    Polling.waitUntil("the bounds are known", () -> countCalls(sql + "DESC LIMIT 5") == 1);
+
+    assertThat(countCalls(sql + "ASC LIMIT 5")).isEqualTo(1);
+    assertThat(countCalls(sql + "DESC LIMIT 14")).isEqualTo(2);
+    assertThat(countCalls(sql + "DESC LIMIT 50")).isEqualTo(4);
+  }
+
+  @Test
+  void secondRoundFollowsTheDensityOfTheFirst() throws IOException {
+    startFourShards();
+    assertThat(countCalls("SELECT id FROM orders WHERE code = 'c1' ORDER BY id LIMIT 14"))
+        .isBetween(2L, 3L);
+  }
+
+  @Test
+  void lookupOfUniqueValuesReadsOnlyTheirSlices() throws IOException {
+    start(
+        FEDERATION.replace(
+            "WHERE region = $1\"}", "WHERE region = $1\", capabilities: {equality: [remark]}}"),
+        0);
+    executeAndCompare("SELECT count(*) FROM orders WHERE remark IN ('7', '8', '250', 'absent')");
+    assertThat(federation.getViews().sliceSubqueryCount).hasValue(2);
+  }
+
+  private void startFourShards() throws IOException {
+    start();
+    federation
+        .getViews()
+        .setShards(Collections.nCopies(4, ShardState.REMOTE).toArray(ShardState[]::new));
+  }
+
+  private long countCalls(String sql) {
+    executeAndCompare(sql);
+    return explain("ANALYZE " + sql)
+        .lines()
+        .filter(line -> line.matches(".*round .*: (find|aggregate) .*"))
+        .count();
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.SourceStatistics;
 import io.docfed.source.store.HeaderPrefilter;
+import io.docfed.view.summary.SliceSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ public interface PinnedSlice extends AutoCloseable {
 
   /** Returns estimates for the whole slice. Does not block. */
   SourceStatistics getStatistics();
+
+  /** Returns a superset of the header values in {@link #getRange}. Does not block. */
+  SliceSummary getSummary();
 
   /**
    * Answers a subquery on the view's stored schema, on the calling thread.

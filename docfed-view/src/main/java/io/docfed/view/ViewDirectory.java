@@ -2,11 +2,13 @@ package io.docfed.view;
 
 import io.docfed.model.id.IdRange;
 import io.docfed.rpc.Peer;
+import io.docfed.view.summary.HeaderWrites;
 import java.util.List;
 
 /**
- * Reports to a mediator where each view is served. Only {@link #getFingerprint} affects answers:
- * the rest is a hint, and each read reports its own coverage. Thread-safe, and never blocks.
+ * Reports to a mediator where each view is served. Only {@link #getFingerprint} and {@link
+ * #getHeaderWrites} affect answers: the rest is a hint, and each read reports its own coverage.
+ * Thread-safe, and never blocks.
  */
 public interface ViewDirectory {
   /**
@@ -21,6 +23,10 @@ public interface ViewDirectory {
     public boolean isServed() {
       return isLocal || !replicas.isEmpty();
     }
+
+    public ViewShard withRange(IdRange newRange) {
+      return new ViewShard(newRange, isLocal, replicas, documentCount);
+    }
   }
 
   /** Returns ascending ranges that partition all ids. The list is the same until it changes. */
@@ -28,4 +34,9 @@ public interface ViewDirectory {
 
   /** Returns the value for a {@link ViewReader.Request}. Call it after reading the snapshot. */
   long getFingerprint(String viewName);
+
+  /**
+   * Returns what the recent commits wrote in a shard's range, from about the first such call on.
+   */
+  HeaderWrites getHeaderWrites(IdRange range);
 }

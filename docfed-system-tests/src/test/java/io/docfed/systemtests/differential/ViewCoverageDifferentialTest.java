@@ -133,7 +133,7 @@ class ViewCoverageDifferentialTest {
             : List.of(ShardState.LOCAL, ShardState.REMOTE, ShardState.ONE_REPLICA_DEAD);
     ShardState[] shards =
         Stream.generate(() -> draws.<ShardState>drawFrom(shardStates))
-            .limit(draws.drawInt(1, 3))
+            .limit(draws.drawInt(1, SLICE_COUNT))
             .toArray(ShardState[]::new);
     views.setShards(shards);
     return state + " " + Arrays.toString(shards);

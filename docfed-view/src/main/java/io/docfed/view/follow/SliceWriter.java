@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.docfed.commitlog.LogPosition;
-import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.MaterializedView;
@@ -203,7 +202,7 @@ final class SliceWriter {
       DocumentId id = candidate.getKey();
       entries.remove();
       Selection matching = Selection.of(filter).withIds(IdList.of(id));
-      if (readHeader(id) != null && readLatest(new Subquery.Count(matching)) == 0) {
+      if (readHeader(id) != null && slice.readLatest(new Subquery.Count(matching)) == 0) {
         slice.writeParts(
             version, splitChanges(id, listDeletes(id)), slice.getState().position(), List.of());
       }
@@ -247,12 +246,9 @@ final class SliceWriter {
   private List<Row> readRows(DocumentId id, FragmentView stored, @Nullable Object afterKey) {
     RowProjection projection = RowProjection.of(stored.fragment(), stored.fields());
     FetchResult result =
-        readLatest(new Subquery.Fetch(IdList.of(id), List.of(projection), afterKey, FETCH_BYTES));
+        slice.readLatest(
+            new Subquery.Fetch(IdList.of(id), List.of(projection), afterKey, FETCH_BYTES));
     return result.getIds().isEmpty() ? List.of() : result.readRows(0, 0, projection);
-  }
-
-  private <R> R readLatest(Subquery<R> subquery) {
-    return slice.execute(subquery, Long.MAX_VALUE, Deadline.createUnlimited());
   }
 
   private static List<DocumentChange> splitChanges(DocumentId id, List<RowChange> changes) {

@@ -10,7 +10,6 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.id.IdRange;
 import io.docfed.view.storage.Slice;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,7 @@ public final class ViewFollower {
   private final CommitLog log;
   private final PageReplay replay;
   private final Deadline lifetime;
+  private final HeaderWriteTracker headerWrites;
   private final List<SliceWriter> writers = new CopyOnWriteArrayList<>();
   private volatile CompletableFuture<Boolean> nextProgress = new CompletableFuture<>();
   private volatile long lastCurrentNanos = System.nanoTime();
@@ -41,11 +43,19 @@ public final class ViewFollower {
   private volatile long headNumber;
   private volatile long horizon;
 
+  /** The end of the last page that {@link #headerWrites} has received. */
+  private @Nullable LogPosition trackedPosition;
+
   /** Slices that would need more than {@code maxRowCount} rows on the heap are built again. */
   public ViewFollower(Federation federation, CommitLog log, int maxRowCount, Deadline lifetime) {
     this.log = log;
     this.lifetime = lifetime;
+    headerWrites = new HeaderWriteTracker(federation);
     replay = new PageReplay(federation, log, maxRowCount);
+  }
+
+  public HeaderWriteTracker getHeaderWrites() {
+    return headerWrites;
   }
 
   /** Follows for a slice from now on. Its position must be in the log. */
@@ -133,24 +143,36 @@ public final class ViewFollower {
 
   private void followPage() {
     List<Slice> slices = Lists.transform(listWriters(), SliceWriter::getSlice);
-    if (slices.isEmpty()) {
+    boolean tracksHeaders = headerWrites.hasRanges();
+    if (slices.isEmpty() && !tracksHeaders) {
       recordCurrent();
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
       return;
     }
     LogPosition after =
-        Collections.min(
-            Lists.transform(slices, slice -> slice.getState().position()),
-            Comparator.comparingLong(LogPosition::number));
-    IdRange range = slices.stream().map(Slice::getRange).reduce(IdRange::span).orElseThrow();
+        Stream.concat(
+                slices.stream().map(slice -> slice.getState().position()),
+                Stream.ofNullable(trackedPosition))
+            .min(Comparator.comparingLong(LogPosition::number))
+            .orElseGet(log::getKnownPosition);
+    IdRange range =
+        tracksHeaders
+            ? IdRange.ALL
+            : slices.stream().map(Slice::getRange).reduce(IdRange::span).orElseThrow();
     try {
       CommitPage page = replay.replayPage(this::listWriters, range, after, lifetime);
+      if (tracksHeaders) {
+        headerWrites.addPage(after.number(), page);
+        trackedPosition = page.position();
+      }
+
       headNumber = page.headNumber();
       if (page.position().number() >= page.headNumber()) {
         recordCurrent();
       }
       horizon = page.horizon();
     } catch (LogDivergedException e) {
+      trackedPosition = null;
       slices.forEach(slice -> slice.discard(String.valueOf(e.getMessage())));
       throw e;
     } finally {

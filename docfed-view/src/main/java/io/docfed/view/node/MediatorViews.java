@@ -13,6 +13,7 @@ import io.docfed.view.ViewDirectory;
 import io.docfed.view.build.BuildSettings;
 import io.docfed.view.build.Replicas;
 import io.docfed.view.build.ViewEnvironment;
+import io.docfed.view.summary.HeaderWrites;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -146,6 +147,11 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   @Override
   public long getFingerprint(String viewName) {
     return host.getFingerprint(viewName);
+  }
+
+  @Override
+  public HeaderWrites getHeaderWrites(IdRange range) {
+    return host.getHeaderWrites(range);
   }
 
   private void repeatPoll(Runnable poll) {

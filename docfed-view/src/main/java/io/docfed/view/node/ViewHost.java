@@ -34,6 +34,7 @@ import io.docfed.view.storage.IdRanges;
 import io.docfed.view.storage.Slice;
 import io.docfed.view.storage.StoredView;
 import io.docfed.view.storage.ViewFingerprints;
+import io.docfed.view.summary.HeaderWrites;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,6 +142,8 @@ public final class ViewHost implements ViewReader, AutoCloseable {
             settings);
     if (!views.isEmpty()) {
       startThread("view-maintenance", this::maintainViews);
+    } else if (!federation.getMaterializedViews().isEmpty()) {
+      startThread("view-follower", follower::followLog);
     }
   }
 
@@ -164,6 +167,11 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     follower.awaitProgress(
         () -> view.isLagging(request), Math.min(MAX_LAG_NANOS, deadline.getRemainingNanos()));
     return view.read(request);
+  }
+
+  /** See {@link ViewDirectory#getHeaderWrites}. */
+  public HeaderWrites getHeaderWrites(IdRange range) {
+    return follower.getHeaderWrites().getWrites(range);
   }
 
   public long getFingerprint(String viewName) {

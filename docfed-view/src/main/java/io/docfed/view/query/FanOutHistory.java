@@ -3,23 +3,25 @@ package io.docfed.view.query;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.Order;
 import io.docfed.planner.rewrite.Condition;
 import java.util.List;
 
 /**
- * Learns, for each shape of condition, whether the first shard in id order fills a page. If it
- * usually does, querying the others too would only add load. If not, asking them afterwards would
- * cost a round trip. Thread-safe: a lost update or a collision only costs a sample.
+ * Learns, for each shape of search, whether its first shards fill a page. If they ever do, asking
+ * the others at once would multiply the load. If they hardly do, asking those afterwards would cost
+ * a round trip. Thread-safe: a lost update or a collision only costs a sample.
  */
 final class FanOutHistory {
   private static final int SHAPE_BITS = 10;
   private static final float SAMPLE_WEIGHT = 1f / 32;
-  private static final float MAX_MISS_RATE = 0.15f;
+  private static final float MAX_MISS_RATE = 0.8f;
 
   private final float[] missRates = new float[1 << SHAPE_BITS];
 
-  static int getShape(MaterializedView view, Condition condition) {
-    return ((view.hashCode() + hashShape(condition)) * 0x9E3779B9) >>> (Integer.SIZE - SHAPE_BITS);
+  static int getShape(MaterializedView view, Condition condition, Order order) {
+    return ((view.hashCode() + order.hashCode() + hashShape(condition)) * 0x9E3779B9)
+        >>> (Integer.SIZE - SHAPE_BITS);
   }
 
   boolean expectsFirstShardToFillPage(int shape) {

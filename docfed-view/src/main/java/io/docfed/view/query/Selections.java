@@ -8,6 +8,7 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Selection;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FieldFilters;
+import io.docfed.view.summary.SliceSummary;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,12 @@ final class Selections {
     return range.isEmpty() || (ids != null && ids.isEmpty())
         ? null
         : new Selection(range, ids, selection.atoms());
+  }
+
+  /** Also returns null if the summary shows that its slice has no document of the selection. */
+  static @Nullable Selection restrict(Selection selection, IdRange limit, SliceSummary summary) {
+    Selection restricted = restrict(selection, limit);
+    return restricted == null ? null : summary.narrowSelection(restricted);
   }
 
   private static @Nullable List<List<Condition>> listAlternatives(Condition condition) {

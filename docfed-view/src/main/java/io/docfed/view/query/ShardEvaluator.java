@@ -3,14 +3,20 @@ package io.docfed.view.query;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.rewrite.Condition;
+import io.docfed.view.PinnedSlice;
 import io.docfed.view.ViewRead;
 import io.docfed.view.ViewReader;
+import io.docfed.view.summary.HeaderBounds;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,7 +46,9 @@ final class ShardEvaluator {
     try (ViewRead read = reader.read(request, context.getDeadline())) {
       boolean isDescending =
           operation instanceof ViewOperation.Find find && find.order().descending();
-      SliceVisitor visitor = new SliceVisitor(read.slices(), isDescending, context, checkpoint);
+      SliceVisitor visitor =
+          new SliceVisitor(selectSlices(read, operation), isDescending, context, checkpoint);
+
       Object result =
           switch (operation) {
             case ViewOperation.Find find -> {
@@ -65,9 +73,51 @@ final class ShardEvaluator {
               yield aggregation.getGroups();
             }
             case ViewOperation.Fetch(Subquery.Fetch fetch) -> fetchRows(fetch, visitor);
+            case ViewOperation.ReadBounds _ ->
+                read.slices().stream()
+                    .map(slice -> slice.getSummary().getBounds())
+                    .reduce(HeaderBounds::span)
+                    .orElse(HeaderBounds.UNBOUNDED);
           };
       return visitor.createResponse((R) result, read);
     }
+  }
+
+  /**
+   * Returns the slices that may contribute to the result, in ascending order. An order by a field
+   * starts with the slice that may have the first value, which gives the others a threshold.
+   */
+  private static List<PinnedSlice> selectSlices(ViewRead read, ViewOperation<?> operation) {
+    List<PinnedSlice> slices = new ArrayList<>(read.slices());
+    switch (operation) {
+      case ViewOperation.Find find -> {
+        removeExcluded(slices, find.condition());
+        Field field = find.order().field();
+        if (field != null) {
+          // A write may widen the bounds during the sort, so each is read once.
+          IdentityHashMap<PinnedSlice, Long> firstValues = new IdentityHashMap<>();
+          slices.forEach(
+              slice ->
+                  firstValues.put(
+                      slice,
+                      slice
+                          .getSummary()
+                          .getBounds()
+                          .getFirstValue(field, find.order().descending())));
+          slices.sort(Comparator.comparing(firstValues::get));
+        }
+      }
+      case ViewOperation.Aggregate aggregate -> removeExcluded(slices, aggregate.condition());
+      case ViewOperation.Fetch(Subquery.Fetch fetch) ->
+          slices.removeIf(slice -> fetch.ids().within(slice.getRange()).isEmpty());
+      case ViewOperation.ReadBounds _ -> {}
+    }
+    return slices;
+  }
+
+  private static void removeExcluded(List<PinnedSlice> slices, Condition condition) {
+    List<FieldFilter> headerFilters = condition.getHeaderFilters();
+    slices.removeIf(slice -> slice.getSummary().excludes(headerFilters));
   }
 
   /** Each slice has the share of the byte limit that its ids have. */

@@ -5,6 +5,9 @@ import io.docfed.mediator.read.Scan;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.view.ViewDirectory;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * answers for what they do not cover.
  */
 final class ShardedSearch implements PagedSearch {
+  /** The second round searches this many times the documents that should fill the page. */
+  private static final double ROUND_MARGIN = 2;
+
   private final ViewClient client;
   private final MaterializedView view;
   private final Condition condition;
@@ -47,46 +53,113 @@ final class ShardedSearch implements PagedSearch {
   public List<Scan.Position> findPage(
       Condition restriction, Order order, Scan.@Nullable Position after, int limit) {
     Condition restricted = Conditions.and(condition, restriction);
-    boolean isByIdentity = order.field() == null;
-    List<ViewDirectory.ViewShard> shards =
-        listShards(
+    Field field = order.field();
+    ShardRounds rounds =
+        client.planRounds(
+            view,
             restricted,
-            isByIdentity && after != null
+            field == null && after != null
                 ? Conditions.getRangeAfter(after.id(), order.descending())
                 : IdRange.ALL);
-    if (order.descending()) {
-      shards = shards.reversed();
+    FieldFilter resumption =
+        after == null ? null : findValueRange(order, after, !order.descending());
+    if (resumption != null) {
+      rounds.addFilter(resumption);
     }
-    boolean canStopEarly = isByIdentity && shards.size() > 1;
-    int shape = canStopEarly ? FanOutHistory.getShape(view, restricted) : 0;
-    int roundEnd = canStopEarly && history.expectsFirstShardToFillPage(shape) ? 1 : shards.size();
+    boolean canStopEarly = rounds.sortShards(order);
+    int shape = canStopEarly ? FanOutHistory.getShape(view, restricted, order) : 0;
+    List<ViewDirectory.ViewShard> shards =
+        canStopEarly && history.expectsFirstShardToFillPage(shape)
+            ? rounds.takeRound(rounds.getFirstRoundDocumentCount())
+            : rounds.takeFullRound();
     List<Scan.Position> matches = List.of();
     UncoveredIds uncovered = new UncoveredIds();
-    for (int start = 0; start < shards.size() && matches.size() < limit; roundEnd = shards.size()) {
-      int missingCount = limit - matches.size();
+    while (!shards.isEmpty()) {
       List<ViewResponse<List<Scan.Position>>> responses =
-          client.call(
-              view,
-              shards.subList(start, roundEnd),
-              range ->
-                  new ViewOperation.Find(
-                      dropIdsOutside(restricted, range),
-                      rowFilter,
-                      order,
-                      isByIdentity ? null : after,
-                      missingCount));
-      if (canStopEarly && start == 0) {
-        history.record(shape, responses.getFirst().result().size() == limit);
-      }
+          findInShards(shards, restricted, order, after, limit, matches);
       for (ViewResponse<List<Scan.Position>> response : responses) {
         matches = Positions.merge(matches, response.result(), order, limit);
         uncovered.add(response);
       }
-      start = roundEnd;
+      if (canStopEarly && rounds.getRoundCount() == 1) {
+        history.record(
+            shape,
+            responses.stream().limit(2).mapToInt(response -> response.result().size()).sum()
+                >= limit);
+      }
+      shards = takeNextRound(rounds, order, limit, matches);
     }
+
     return uncovered.isEmpty()
         ? matches
         : addUncoveredMatches(matches, uncovered, restriction, order, after, limit);
+  }
+
+  /** Each shard returns only what can still enter the page that has {@code matches} so far. */
+  private List<ViewResponse<List<Scan.Position>>> findInShards(
+      List<ViewDirectory.ViewShard> shards,
+      Condition restricted,
+      Order order,
+      Scan.@Nullable Position after,
+      int limit,
+      List<Scan.Position> matches) {
+    FieldFilter threshold = findThreshold(order, limit, matches);
+    Condition bounded =
+        threshold == null
+            ? restricted
+            : Conditions.and(
+                restricted, new Condition.Match(Atom.of(view.schema().getHeader(), threshold)));
+    return client.call(
+        view,
+        shards,
+        range ->
+            new ViewOperation.Find(
+                dropIdsOutside(bounded, range),
+                rowFilter,
+                order,
+                order.field() == null ? null : after,
+                order.field() == null
+                    ? limit - Positions.countPreceding(matches, range, order.descending())
+                    : limit));
+  }
+
+  /** Sizes the second round by the density of the matches so far. The third asks all the rest. */
+  private static List<ViewDirectory.ViewShard> takeNextRound(
+      ShardRounds rounds, Order order, int limit, List<Scan.Position> matches) {
+    FieldFilter threshold = findThreshold(order, limit, matches);
+    if (threshold != null) {
+      rounds.addFilter(threshold);
+    } else if (order.field() == null && matches.size() == limit) {
+      rounds.dropShardsAfter(matches.getLast().id(), order.descending());
+    }
+    return matches.size() == limit || rounds.getRoundCount() > 1
+        ? rounds.takeFullRound()
+        : rounds.takeRound(
+            1
+                + ROUND_MARGIN
+                    * (limit - matches.size())
+                    * rounds.getSearchedDocumentCount()
+                    / (matches.size() + 0.5));
+  }
+
+  /** Returns the values that can enter a full page in an order by a field, or else null. */
+  private static @Nullable FieldFilter findThreshold(
+      Order order, int limit, List<Scan.Position> matches) {
+    return matches.size() == limit
+        ? findValueRange(order, matches.getLast(), order.descending())
+        : null;
+  }
+
+  /** Returns the values from the position's on, or null unless a range can bound the order. */
+  private static @Nullable FieldFilter findValueRange(
+      Order order, Scan.Position position, boolean upwards) {
+    Field field = order.field();
+    return field != null
+            && SliceSearch.isRangeOrder(field)
+            && position.sortValue() instanceof Long value
+        ? new FieldFilter.Range(
+            field, upwards ? value : Long.MIN_VALUE, upwards ? Long.MAX_VALUE : value)
+        : null;
   }
 
   /** In an order by identity, only the ids before the end of a full page can change it. */
@@ -124,9 +197,16 @@ final class ShardedSearch implements PagedSearch {
   public void aggregate(Condition restriction, AggregateRequest request) {
     Condition restricted = Conditions.and(condition, restriction);
     UncoveredIds uncovered = new UncoveredIds();
-    List<ViewDirectory.ViewShard> shards = listShards(restricted, IdRange.ALL);
+    ShardRounds rounds = client.planRounds(view, restricted, IdRange.ALL);
     Deque<IdRange> pendingRanges = new ArrayDeque<>();
-    while (!shards.isEmpty() || !pendingRanges.isEmpty()) {
+    while (rounds.getRemainingCount() > 0 || !pendingRanges.isEmpty()) {
+      if (rounds.getRemainingCount() == 0) {
+        rounds = client.planRounds(view, restricted, pendingRanges.remove());
+      }
+      List<ViewDirectory.ViewShard> shards = rounds.takeFullRound();
+      if (shards.isEmpty()) {
+        continue;
+      }
       for (ViewResponse<ViewOperation.Groups> response :
           client.call(
               view,
@@ -142,7 +222,6 @@ final class ShardedSearch implements PagedSearch {
         uncovered.add(
             new ViewResponse<>(response.result(), response.uncoveredRanges(), uncoveredIds));
       }
-      shards = pendingRanges.isEmpty() ? List.of() : listShards(restricted, pendingRanges.remove());
     }
     for (Condition part : uncovered.listRestrictions()) {
       fallback.get().aggregate(Conditions.and(part, restriction), request);
@@ -153,9 +232,9 @@ final class ShardedSearch implements PagedSearch {
   @Override
   public PlanStep explain(Condition restriction, Order order) {
     Condition restricted = Conditions.and(condition, restriction);
-    List<ViewDirectory.ViewShard> shards = listShards(restricted, IdRange.ALL);
+    ShardRounds rounds = client.planRounds(view, restricted, IdRange.ALL);
     UncoveredIds uncovered = new UncoveredIds();
-    client.probeCoverage(view, shards).forEach(uncovered::add);
+    client.probeCoverage(view, rounds.takeFullRound()).forEach(uncovered::add);
     List<PlanStep> steps = new ArrayList<>();
     for (IdRange range : uncovered.listRanges()) {
       PlanStep step =
@@ -169,18 +248,6 @@ final class ShardedSearch implements PagedSearch {
         List.of(view.name()),
         -1,
         steps);
-  }
-
-  /** Returns the shards that may hold a match in the range, each narrowed to the ids that may. */
-  private List<ViewDirectory.ViewShard> listShards(Condition restricted, IdRange limit) {
-    List<Condition> conjuncts = restricted.getConjuncts();
-    return restricted.equals(Condition.Any.FALSE)
-        ? List.of()
-        : client.listShards(
-            view,
-            Conditions.getRange(conjuncts).intersect(limit),
-            Conditions.findIds(conjuncts),
-            restricted.getHeaderFilters());
   }
 
   private static boolean hasIds(Condition restricted) {

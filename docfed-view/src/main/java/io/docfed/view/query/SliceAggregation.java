@@ -87,7 +87,8 @@ final class SliceAggregation implements SliceVisitor.SliceTask {
     Selection selection =
         Selections.restrict(
             whole != null ? whole : Selection.of().withIds(findIds(slice, range, windowSize)),
-            range);
+            range,
+            slice.getSummary());
     if (selection == null) {
       return null;
     }

@@ -7,6 +7,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.cost.SourceStatistics;
 import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.view.PinnedSlice;
+import io.docfed.view.summary.SliceSummary;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,11 @@ record SlicePart(PinnedSlice slice, IdRange range) implements PinnedSlice {
   @Override
   public SourceStatistics getStatistics() {
     return slice.getStatistics();
+  }
+
+  @Override
+  public SliceSummary getSummary() {
+    return slice.getSummary();
   }
 
   @Override

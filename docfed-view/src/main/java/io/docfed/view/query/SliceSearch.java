@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class SliceSearch {
   private final SliceFederation federation;
   private final Condition condition;
+  private final List<FieldFilter> headerFilters;
   private final ViewRowFilter rowFilter;
   private final Expression leadingFilter;
   private final QueryContext context;
@@ -64,6 +65,7 @@ final class SliceSearch {
     this.prefilter = prefilter;
     this.federation = federation;
     this.condition = condition;
+    headerFilters = condition.getHeaderFilters();
     this.rowFilter = rowFilter;
     this.context = context;
     leadingFilter = rowFilter.findLeadingExpression(condition);
@@ -122,6 +124,9 @@ final class SliceSearch {
    */
   List<Scan.Position> findMatches(
       PinnedSlice slice, IdRange range, Order order, Scan.@Nullable Position after, int limit) {
+    if (slice.getSummary().excludes(headerFilters)) {
+      return List.of();
+    }
     Field field = order.field();
     if (selections == null || (field != null && !isRangeOrder(field))) {
       return findByOperators(slice, range, order, after, limit);
@@ -157,7 +162,7 @@ final class SliceSearch {
               ? range.intersect(
                   Conditions.getRangeAfter(matches.getLast().id(), !order.descending()))
               : range;
-      Selection selection = Selections.restrict(whole, open);
+      Selection selection = Selections.restrict(whole, open, slice.getSummary());
       if (selection != null) {
         FindResult result =
             slice.executeWithPrefilter(

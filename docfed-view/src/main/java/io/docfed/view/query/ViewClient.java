@@ -12,7 +12,6 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;
-import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.view.ViewDirectory;
@@ -41,28 +40,21 @@ final class ViewClient {
     this.trace = trace;
   }
 
-  /**
-   * Returns the shards that overlap the range and hold some of the ids, unless those are null. Each
-   * is narrowed to that part. A remote shard is omitted if its bounds contradict the filters.
-   */
-  List<ViewDirectory.ViewShard> listShards(
-      MaterializedView view, IdRange limit, @Nullable IdList ids, List<FieldFilter> headerFilters) {
+  /** Returns the shards that hold some of the ids, each narrowed to those. */
+  List<ViewDirectory.ViewShard> listShards(MaterializedView view, IdList ids) {
     List<ViewDirectory.ViewShard> shards = new ArrayList<>();
     for (ViewDirectory.ViewShard shard : planner.getDirectory().listShards(view.name())) {
-      IdRange range = shard.range().intersect(limit);
-      IdList ownIds = ids == null ? null : ids.within(range);
-      if ((ownIds == null ? !range.isEmpty() : !ownIds.isEmpty())
-          && (shard.isLocal()
-              || !planner.getBounds().excludes(view, shard, headerFilters, snapshot))) {
-        shards.add(
-            new ViewDirectory.ViewShard(
-                ownIds == null ? range : ownIds.getRange(),
-                shard.isLocal(),
-                shard.replicas(),
-                shard.documentCount()));
+      IdList ownIds = ids.within(shard.range());
+      if (!ownIds.isEmpty()) {
+        shards.add(shard.withRange(ownIds.getRange()));
       }
     }
     return shards;
+  }
+
+  /** Returns the shards that may hold a match of the condition within {@code limit}. */
+  ShardRounds planRounds(MaterializedView view, Condition condition, IdRange limit) {
+    return new ShardRounds(planner, snapshot, view, condition, limit);
   }
 
   /** Returns the responses to calls for no rows, which are not part of the trace. */

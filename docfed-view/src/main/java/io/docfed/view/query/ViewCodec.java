@@ -21,6 +21,7 @@ import io.docfed.model.value.Values;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.source.wire.SubqueryCodec;
 import io.docfed.view.ViewReader;
+import io.docfed.view.summary.HeaderBounds;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,7 @@ final class ViewCodec {
   private static final int FIND = 0;
   private static final int AGGREGATE = 1;
   private static final int FETCH = 2;
+  private static final int READ_BOUNDS = 3;
   private static final int ALL = 0;
   private static final int ANY = 1;
   private static final int MATCH = 2;
@@ -93,6 +95,7 @@ final class ViewCodec {
         output.writeByte(FETCH);
         SubqueryCodec.write(output, fetch);
       }
+      case ViewOperation.ReadBounds _ -> output.writeByte(READ_BOUNDS);
     }
     return output.toByteArray();
   }
@@ -127,6 +130,7 @@ final class ViewCodec {
                   WireLists.read(input, _ -> Objects.requireNonNull(readField(schema, input))),
                   WireLists.read(input, _ -> readMeasure(schema, input))));
       case FETCH -> new ViewOperation.Fetch((Subquery.Fetch) SubqueryCodec.read(schema, input));
+      case READ_BOUNDS -> new ViewOperation.ReadBounds();
       default -> throw new IllegalArgumentException("unknown operation tag " + tag);
     };
   }
@@ -145,6 +149,8 @@ final class ViewCodec {
     if (response.result() instanceof ViewOperation.Groups groups) {
       WireLists.write(output, groups.rows(), (_, row) -> row.write(output));
       writeRanges(output, groups.pendingRanges());
+    } else if (response.result() instanceof HeaderBounds bounds) {
+      bounds.write(output);
     } else {
       WireLists.write(
           output,
@@ -172,6 +178,7 @@ final class ViewCodec {
               new ViewOperation.Groups(
                   WireLists.read(input, Row::read), WireLists.read(input, IdRange::read));
           case ViewOperation.Fetch _ -> WireLists.read(input, FetchResult::read);
+          case ViewOperation.ReadBounds _ -> HeaderBounds.read(input);
         };
     return new ViewResponse<>((R) result, WireLists.read(input, IdRange::read), IdList.read(input));
   }

@@ -6,7 +6,6 @@ import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
-import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
@@ -49,7 +48,7 @@ record ViewCopy(ViewClient client, List<MaterializedView> views) implements RowC
     Supplier<List<ViewResponse<List<FetchResult>>>> responses =
         client.startCalls(
             view,
-            client.listShards(view, IdRange.ALL, fetch.ids(), List.of()),
+            client.listShards(view, fetch.ids()),
             range ->
                 new ViewOperation.Fetch(
                     new Subquery.Fetch(

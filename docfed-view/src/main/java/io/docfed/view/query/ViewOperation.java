@@ -7,6 +7,7 @@ import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
+import io.docfed.view.summary.HeaderBounds;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ sealed interface ViewOperation<R> {
 
   /** Returns one result for each slice that holds some of the ids. */
   record Fetch(Subquery.Fetch fetch) implements ViewOperation<List<FetchResult>> {}
+
+  /** Returns bounds of the covered headers, from memory. */
+  record ReadBounds() implements ViewOperation<HeaderBounds> {}
 
   /**
    * Partial aggregates.

@@ -56,7 +56,7 @@ public final class ViewPlanner implements ViewAccess {
   public ViewPlanner(Federation federation, ViewReader reader, ViewDirectory directory) {
     this.federation = federation;
     this.directory = directory;
-    bounds = new ShardBounds(this, federation.getSchema());
+    bounds = new ShardBounds(this, federation);
     evaluator = new ShardEvaluator(federation, reader);
     definitionHashes = Maps.toMap(federation.getMaterializedViews(), ViewCodec::hashDefinition);
     Fragment header = federation.getSchema().getHeader();

@@ -49,6 +49,7 @@ final class ViewTrace {
                   aggregate.grouping().keyFields());
       case ViewOperation.Fetch(Subquery.Fetch fetch) ->
           "fetch " + Lists.transform(fetch.projections(), RowProjection::getFragment);
+      case ViewOperation.ReadBounds _ -> "read bounds";
     };
   }
 

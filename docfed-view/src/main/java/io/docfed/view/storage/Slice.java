@@ -2,17 +2,21 @@ package io.docfed.view.storage;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
 import io.docfed.planner.cost.SourceStatistics;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.HeaderPrefilter;
@@ -23,6 +27,8 @@ import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.version.PendingChanges;
 import io.docfed.source.version.VersionedStore;
 import io.docfed.storage.DurableFiles;
+import io.docfed.view.summary.SliceSummary;
+import io.docfed.view.summary.SummaryScan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -69,6 +75,7 @@ public final class Slice implements AutoCloseable {
   private volatile SliceDescriptor descriptor;
   private volatile SliceState state = new SliceState(LogPosition.START, 0, Map.of(), List.of());
   private volatile SourceStatistics statistics = SourceStatistics.UNKNOWN;
+  private volatile SliceSummary summary = SliceSummary.UNKNOWN;
   private volatile long byteCount;
   private volatile long measuredVersion = -1;
   private LogPosition savedPosition = LogPosition.START;
@@ -97,6 +104,7 @@ public final class Slice implements AutoCloseable {
     Slice slice = new Slice(view, directory, SliceDescriptor.load(directory), deleter);
     try {
       slice.readState();
+      slice.loadSummary();
       slice.measureContent();
       return slice;
     } catch (RuntimeException e) {
@@ -135,6 +143,17 @@ public final class Slice implements AutoCloseable {
     state = state.advance(savedPosition, versions.getPosition(), gaps);
   }
 
+  /** The slices of earlier releases have none, nor has one that crashed just after its build. */
+  private void loadSummary() {
+    SliceSummary loaded = SliceSummary.findStored(store, view.schema().getHeader());
+    if (loaded == null) {
+      loaded =
+          SummaryScan.createSummary(view, this::readLatest, IdRange.ALL, versions.getPosition());
+      versions.writeJournal(new JournalUpdate(loaded.encodeRecords(), List.of()));
+    }
+    summary = loaded;
+  }
+
   public BulkLoad beginLoad() {
     return store.beginLoad(IMPORT_ID);
   }
@@ -150,6 +169,7 @@ public final class Slice implements AutoCloseable {
     versions.attachCopy(
         SliceState.toVersion(position.number()), IMPORT_ID, createUpdate(position, gaps));
     publishState(position, gaps);
+    loadSummary();
     descriptor = new SliceDescriptor(range, descriptor.fingerprint());
     descriptor.save(directory);
     measureContent();
@@ -193,6 +213,11 @@ public final class Slice implements AutoCloseable {
     return statistics;
   }
 
+  SliceSummary getSummary(long version) {
+    SliceSummary current = summary;
+    return version >= current.getFirstVersion() ? current : SliceSummary.UNKNOWN;
+  }
+
   public long getByteCount() {
     return byteCount;
   }
@@ -206,8 +231,8 @@ public final class Slice implements AutoCloseable {
   }
 
   /** The caller holds a reference, as for every method that uses the store. */
-  public <R> R execute(Subquery<R> subquery, long version, Deadline deadline) {
-    return execute(subquery, version, null, deadline);
+  public <R> R readLatest(Subquery<R> subquery) {
+    return execute(subquery, Long.MAX_VALUE, null, Deadline.createUnlimited());
   }
 
   <R> R execute(
@@ -230,7 +255,8 @@ public final class Slice implements AutoCloseable {
     if (changes.isEmpty()) {
       versions.writeJournal(createUpdate(position, gaps));
     } else {
-      versions.applyBatch(changes, createUpdate(position, gaps));
+      versions.applyBatch(
+          changes, summarizeChanges(Iterables.concat(changes.values()), position, gaps));
     }
     publishState(position, gaps);
   }
@@ -238,7 +264,7 @@ public final class Slice implements AutoCloseable {
   /** Applies one version in several writes. A crash between them loses the slice. */
   public void writeParts(
       long version, List<DocumentChange> parts, LogPosition position, List<SliceState.Gap> gaps) {
-    versions.apply(version, parts, createUpdate(position, gaps));
+    versions.apply(version, parts, summarizeChanges(parts, position, gaps));
     publishState(position, gaps);
   }
 
@@ -276,9 +302,7 @@ public final class Slice implements AutoCloseable {
     }
     measuredVersion = version;
     statistics =
-        SourceStatistics.of(
-            view.source(),
-            execute(new Subquery.Statistics(SAMPLE_SIZE), 0, Deadline.createUnlimited()));
+        SourceStatistics.of(view.source(), readLatest(new Subquery.Statistics(SAMPLE_SIZE)));
     try (Stream<Path> files = Files.walk(directory)) {
       byteCount = files.mapToLong(file -> file.toFile().length()).sum();
     } catch (IOException | UncheckedIOException e) {
@@ -361,6 +385,21 @@ public final class Slice implements AutoCloseable {
   private void publishState(LogPosition position, List<SliceState.Gap> gaps) {
     savedPosition = position;
     state = state.advance(position, versions.getPosition(), gaps);
+  }
+
+  /** Adds the new headers to the summary, and returns the journal records of the write. */
+  private JournalUpdate summarizeChanges(
+      Iterable<DocumentChange> changes, LogPosition position, List<SliceState.Gap> gaps) {
+    JournalUpdate update = createUpdate(position, gaps);
+    for (DocumentChange change : changes) {
+      for (RowChange row : change.rows()) {
+        Row after = row.after();
+        if (row.fragmentIndex() == Schema.HEADER_INDEX && after != null) {
+          summary.addHeader(after, update.puts());
+        }
+      }
+    }
+    return update;
   }
 
   private static JournalUpdate createUpdate(LogPosition position, List<SliceState.Gap> gaps) {

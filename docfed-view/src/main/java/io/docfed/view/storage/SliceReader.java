@@ -9,6 +9,7 @@ import io.docfed.planner.cost.SourceStatistics;
 import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.view.PinnedSlice;
 import io.docfed.view.SliceUnavailableException;
+import io.docfed.view.summary.SliceSummary;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ record SliceReader(Slice slice, IdRange range, long version) implements PinnedSl
   @Override
   public SourceStatistics getStatistics() {
     return slice.getStatistics();
+  }
+
+  @Override
+  public SliceSummary getSummary() {
+    return slice.getSummary(version);
   }
 
   @Override

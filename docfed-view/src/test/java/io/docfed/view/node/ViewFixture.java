@@ -15,6 +15,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
@@ -160,6 +161,7 @@ abstract class ViewFixture {
         try {
           Map<DocumentId, Document> documents = readDocuments(view, slice);
           checkPrefilter(view, slice, documents.values());
+          checkSummary(view, slice, documents.values());
           actual.putAll(documents);
         } catch (SliceUnavailableException _) {
           uncovered.add(slice.getRange());
@@ -183,6 +185,20 @@ abstract class ViewFixture {
           .as("%s at snapshot %d", view, snapshot.number())
           .matches(difference -> difference.areEqual());
       return new Coverage(uncovered, read.uncoveredIds(), actual.size());
+    }
+  }
+
+  private static void checkSummary(
+      MaterializedView view, PinnedSlice slice, Collection<Document> documents) {
+    for (Document document : documents) {
+      for (Field field : view.source().views().getFirst().fields()) {
+        Object value = document.getHeader().get(field);
+        if (value != null) {
+          assertThat(slice.getSummary().excludes(List.of(FieldFilter.In.of(field, value))))
+              .as("the summary excludes %s = %s of document %s", field, value, document.id())
+              .isFalse();
+        }
+      }
     }
   }
 

@@ -24,6 +24,7 @@ final class BlockChecksums {
   private final MemorySegment checksums;
 
   private final @Nullable ResidentChunks residentChunks;
+  private final @Nullable ReadAhead readAhead;
 
   /** By chunk. */
   private final boolean[] isResident;
@@ -34,12 +35,17 @@ final class BlockChecksums {
 
   /** For a file that is written or verified in full. */
   BlockChecksums(Path path, MemorySegment file, long sectionBytes) {
-    this(path, file, sectionBytes, null);
+    this(path, file, sectionBytes, null, null);
   }
 
   BlockChecksums(
-      Path path, MemorySegment file, long sectionBytes, @Nullable ResidentChunks residentChunks) {
+      Path path,
+      MemorySegment file,
+      long sectionBytes,
+      @Nullable ResidentChunks residentChunks,
+      @Nullable ReadAhead readAhead) {
     this.residentChunks = residentChunks;
+    this.readAhead = readAhead;
     isResident =
         residentChunks == null
             ? new boolean[ResidentChunks.getChunk(file.byteSize()) + 1]
@@ -87,11 +93,19 @@ final class BlockChecksums {
         && isResident[ResidentChunks.getChunk(offset + length)];
   }
 
+  /** Every read of the file's pages passes here, so this is where dense reads are detected. */
+  void recordAccess(long offset, long length) {
+    if (readAhead != null) {
+      readAhead.recordAccess(offset, length);
+    }
+  }
+
   private void verifyFileRange(long offset, long length) {
     SegmentRead read = SegmentRead.getCurrent();
     int lastBlock = (int) ((offset + length - 1) >> BLOCK_BITS);
     for (int block = getBlock(offset); block <= lastBlock; block++) {
       if (!read.hasBlock(this, block) && !isResident[ResidentChunks.getChunk(getOffset(block))]) {
+        recordAccess(getOffset(block), 1);
         verifyBlock(block, BUFFER.get());
         read.addBlock(this, block);
         if (residentChunks != null) {

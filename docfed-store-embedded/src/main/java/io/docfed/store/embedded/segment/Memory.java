@@ -66,6 +66,14 @@ record Memory(
     return checksums != null && checksums.isResident(offset, length);
   }
 
+  /** Starts reading the pages of the bytes, without waiting for them. */
+  void requestPages(long offset, long length) {
+    if (checksums != null) {
+      checksums.recordAccess(offset, length);
+    }
+    MemoryAdvice.requestPages(segment, offset, length);
+  }
+
   void verifyElements(long offset, int stride, int length, int[] indexes, int count) {
     if (checksums != null) {
       checksums.verifyElements(offset, stride, length, indexes, count);

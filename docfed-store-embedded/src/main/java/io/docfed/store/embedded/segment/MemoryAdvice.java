@@ -17,6 +17,10 @@ final class MemoryAdvice {
   private static final int MADV_WILLNEED = 3;
   private static final int MADV_HUGEPAGE = 14;
   static final int PAGE_BYTES = 4096;
+
+  /** Linux's default read-ahead size, beyond which it may ignore the rest of a request. */
+  private static final int MAX_REQUEST_BYTES = 128 << 10;
+
   private static final @Nullable MethodHandle MADVISE = findMadvise();
 
   private MemoryAdvice() {}
@@ -33,8 +37,10 @@ final class MemoryAdvice {
 
   /** Starts reading the pages of a part of a mapping, without waiting for them. */
   static void requestPages(MemorySegment mapping, long offset, long length) {
-    advise(
-        mapping.asSlice(offset - offset % PAGE_BYTES, length + offset % PAGE_BYTES), MADV_WILLNEED);
+    long end = offset + length;
+    for (long start = offset - offset % PAGE_BYTES; start < end; start += MAX_REQUEST_BYTES) {
+      advise(mapping.asSlice(start, Math.min(MAX_REQUEST_BYTES, end - start)), MADV_WILLNEED);
+    }
   }
 
   private static void advise(MemorySegment range, int advice) {

@@ -26,7 +26,7 @@ public final class RowSection {
     if (count > 0
         && mapping.byteSize() >= Segment.MIN_RANDOM_ACCESS_BYTES
         && !memory.isResident(getAddress(firstRow), (long) count * stride)) {
-      MemoryAdvice.requestPages(mapping, getAddress(firstRow), (long) count * stride);
+      memory.requestPages(getAddress(firstRow), (long) count * stride);
     }
   }
 

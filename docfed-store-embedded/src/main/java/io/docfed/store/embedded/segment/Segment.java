@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,14 @@ public final class Segment {
     SegmentFile.Footer footer = SegmentFile.readFooter(path, file);
     residentChunks =
         new ResidentChunks(this, file, secondMapping, footer.sectionBytes(), validator);
-    checksums = new BlockChecksums(path, file, footer.sectionBytes(), residentChunks);
+    ReadAhead readAhead =
+        byteSize < MIN_RANDOM_ACCESS_BYTES
+            ? null
+            : new ReadAhead(
+                byteSize,
+                (offset, length) -> MemoryAdvice.requestPages(secondMapping, offset, length),
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    checksums = new BlockChecksums(path, file, footer.sectionBytes(), residentChunks, readAhead);
     layout = footer.layout();
     data =
         SegmentData.allocate(

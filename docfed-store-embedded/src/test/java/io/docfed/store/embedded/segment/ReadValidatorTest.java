@@ -18,7 +18,7 @@ class ReadValidatorTest {
   private final byte[] bytes = new byte[SECTION_BYTES + 2 * Integer.BYTES];
   private final MemorySegment file = MemorySegment.ofArray(bytes);
   private final ReadValidator validator = new ReadValidator(PATH);
-  private final BlockChecksums checksums = new BlockChecksums(PATH, file, SECTION_BYTES, null);
+  private final BlockChecksums checksums = new BlockChecksums(PATH, file, SECTION_BYTES);
   private final WriteChecksum written = new WriteChecksum();
   private final Memory memory = new Memory(file, checksums, null);
 

@@ -1,0 +1,182 @@
+package io.docfed.view.summary;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.Selection;
+import io.docfed.model.value.Row;
+import io.docfed.source.store.Store;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A superset of the header values in every version of a slice from {@link #getFirstVersion} on: the
+ * bounds of numbers, and a Bloom filter for each nearly unique field. It only grows. Its records in
+ * the store's journal are written atomically with the headers that they describe.
+ *
+ * <p>One thread at a time adds headers, before it publishes their version. Reads take no lock.
+ */
+public final class SliceSummary {
+  /** Excludes nothing. */
+  public static final SliceSummary UNKNOWN = new SliceSummary(0, HeaderBounds.UNBOUNDED, List.of());
+
+  private static final String ROOT_KEY = "view-summary";
+  private static final String PAGE_PREFIX = "view-filter/";
+
+  private final long firstVersion;
+  private final List<KeyFilter> filters;
+  private volatile HeaderBounds bounds;
+
+  SliceSummary(long firstVersion, HeaderBounds bounds, List<KeyFilter> filters) {
+    this.firstVersion = firstVersion;
+    this.bounds = bounds;
+    this.filters = filters;
+  }
+
+  public long getFirstVersion() {
+    return firstVersion;
+  }
+
+  public HeaderBounds getBounds() {
+    return bounds;
+  }
+
+  /** Returns true only if no document satisfies all of the header filters. */
+  public boolean excludes(List<FieldFilter> headerFilters) {
+    for (FieldFilter filter : headerFilters) {
+      if (narrowFilter(filter) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns a selection with the same documents in this slice, without the values of {@code IN}
+   * lists that the slice lacks, or null if it has no document.
+   */
+  public @Nullable Selection narrowSelection(Selection selection) {
+    if (selection.atoms().isEmpty() || !selection.atoms().getFirst().fragment().isHeader()) {
+      return selection;
+    }
+    Atom header = selection.atoms().getFirst();
+    List<FieldFilter> narrowedFilters = new ArrayList<>(header.filters().size());
+    for (FieldFilter filter : header.filters()) {
+      FieldFilter narrowed = narrowFilter(filter);
+      if (narrowed == null) {
+        return null;
+      }
+      narrowedFilters.add(narrowed);
+    }
+    List<Atom> atoms = new ArrayList<>(selection.atoms());
+    atoms.set(0, new Atom(header.fragment(), narrowedFilters));
+    return new Selection(selection.range(), selection.ids(), atoms);
+  }
+
+  private @Nullable FieldFilter narrowFilter(FieldFilter filter) {
+    if (bounds.excludes(filter)) {
+      return null;
+    }
+    for (KeyFilter keys : filters) {
+      if (filter instanceof FieldFilter.In in && keys.getField().equals(in.field())) {
+        List<Object> values = new ArrayList<>(0);
+        for (Object value : in.values()) {
+          if (keys.mayContain(value)) {
+            values.add(value);
+          }
+        }
+        return values.isEmpty() ? null : new FieldFilter.In(in.field(), values);
+      }
+    }
+    return filter;
+  }
+
+  /** Adds a stored header, and puts the journal records that have changed. */
+  @SuppressWarnings("ReferenceEquality") // Unchanged bounds are the same instance.
+  public void addHeader(Row header, Map<String, byte[]> journalPuts) {
+    HeaderBounds widened = bounds.addHeader(header);
+    if (widened != bounds) {
+      bounds = widened;
+      journalPuts.put(ROOT_KEY, encodeRoot());
+    }
+    for (KeyFilter filter : filters) {
+      Object value = header.get(filter.getField());
+      int pageIndex = value == null ? -1 : filter.addValue(value);
+      if (pageIndex >= 0) {
+        journalPuts.put(formatPagePrefix(filter) + pageIndex, filter.encodePage(pageIndex));
+      }
+    }
+  }
+
+  /** Returns all journal records of this summary. */
+  public Map<String, byte[]> encodeRecords() {
+    Map<String, byte[]> records = new HashMap<>();
+    records.put(ROOT_KEY, encodeRoot());
+    for (KeyFilter filter : filters) {
+      for (int pageIndex = 0; pageIndex < filter.getPageCount(); pageIndex++) {
+        records.put(formatPagePrefix(filter) + pageIndex, filter.encodePage(pageIndex));
+      }
+    }
+    return records;
+  }
+
+  /** Returns the summary in the store's journal, or null if an earlier release built the slice. */
+  public static @Nullable SliceSummary findStored(Store store, Fragment header) {
+    List<SliceSummary> roots = new ArrayList<>();
+    store.scanJournal(ROOT_KEY, (_, value) -> roots.add(readRoot(new ByteReader(value), header)));
+    if (roots.isEmpty()) {
+      return null;
+    }
+    for (KeyFilter filter : roots.getFirst().filters) {
+      String prefix = formatPagePrefix(filter);
+      int[] pageCount = {0};
+      store.scanJournal(
+          prefix,
+          (key, page) -> {
+            filter.decodePage(Integer.parseInt(key.substring(prefix.length())), page);
+            pageCount[0]++;
+          });
+      checkState(
+          pageCount[0] == filter.getPageCount(),
+          "the filter of %s has %s pages, expected %s",
+          filter.getField(),
+          pageCount[0],
+          filter.getPageCount());
+    }
+    return roots.getFirst();
+  }
+
+  private byte[] encodeRoot() {
+    return Codecs.encode(
+        output -> {
+          output.writeVarLong(firstVersion);
+          bounds.write(output);
+          Codecs.writeList(
+              output,
+              filters,
+              (filter, _) -> {
+                output.writeVarLong(filter.getField().index());
+                output.writeVarLong(filter.getPageCount());
+              });
+        });
+  }
+
+  private static SliceSummary readRoot(ByteReader input, Fragment header) {
+    return new SliceSummary(
+        input.readVarLong(),
+        HeaderBounds.read(input),
+        Codecs.readList(
+            input, _ -> new KeyFilter(header.getField(input.readVarInt()), input.readVarInt())));
+  }
+
+  private static String formatPagePrefix(KeyFilter filter) {
+    return PAGE_PREFIX + filter.getField().index() + "/";
+  }
+}
