@@ -108,6 +108,35 @@ class DatabaseEditTest {
   }
 
   @Test
+  void filtersEarlierHistoryByTheAdoptedValueOfAnAddedField() throws Exception {
+    startCluster(original, 1);
+    client.sendAmendment("orders", 1, Json.parse("{\"set\": {\"total\": 7}}")).requireSuccess();
+    ObjectNode edited = original.deepCopy();
+    edited.withObject("/fields").put("cost", "INTEGER?");
+    federation.applyDefinition(edited);
+    String path = "/v1/documents/orders/1/history";
+
+    assertThat(
+            client
+                .createAnalyst("ann", "cost = 40")
+                .sendGet(path)
+                .requireSuccess()
+                .get("amendments"))
+        .hasSize(1);
+
+    long version =
+        client
+            .sendAmendment("orders", 1, Json.parse("{\"set\": {\"cost\": null}}"))
+            .requireSuccess()
+            .get("version")
+            .asLong();
+    ApiClient analyst = client.createAnalyst("bob", "cost IS NULL");
+    for (String query : List.of("", "?before=" + version)) {
+      assertThat(analyst.sendGet(path + query).requireSuccess().get("amendments")).isEmpty();
+    }
+  }
+
+  @Test
   void keepsVersionsWhenAPostgresHeaderBecomesManaged() throws Exception {
     checkKeepsVersions();
   }

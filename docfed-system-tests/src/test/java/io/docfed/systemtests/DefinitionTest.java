@@ -89,6 +89,28 @@ class DefinitionTest {
   }
 
   @Test
+  void returnsTheFirstResultOfAnAmendmentThatIsResentAfterARename() throws Exception {
+    federation = LocalFederation.start(parseEdited(), List.of(Json.parse(ORDER)), 1);
+    ApiClient client = federation.getClient(0);
+    String body =
+        "{'set': {'quantity': 1}, 'type': 'orders', 'id': 600, 'amendment_id': 'a'}"
+            .replace('\'', '"');
+    JsonNode expected = client.sendPost("/v1/amendments", body).requireSuccess();
+    ObjectNode file = parseEdited("quantity", "amount");
+    file.putObject("renamed").put("quantity", "amount");
+    federation.applyDefinition(file);
+
+    assertThat(client.sendPost("/v1/amendments", body).body()).isEqualTo(expected);
+
+    // The body is valid again, but names another field.
+    file.remove("renamed");
+    file.withObject("/fields").put("quantity", "INTEGER?");
+    federation.applyDefinition(file);
+    assertThat(client.sendPost("/v1/amendments", body).body()).isEqualTo(expected);
+    assertThat(client.sendPost("/v1/amendments", body.replace('1', '2')).status()).isEqualTo(409);
+  }
+
+  @Test
   void refusesAChangeThatBreaksAPolicyAndExpiresCursors() throws Exception {
     federation =
         LocalFederation.start(

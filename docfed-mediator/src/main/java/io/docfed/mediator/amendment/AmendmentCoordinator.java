@@ -37,7 +37,6 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -48,7 +47,6 @@ public final class AmendmentCoordinator implements AmendmentService {
   /** A larger request needs a permit, is never batched and is never forwarded. */
   private static final int SMALL_BODY_BYTES = 64 << 10;
 
-  private static final Duration INVALID_REQUEST_LOOKUP_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_CACHED_POLICIES = 1000;
 
   /** For the temporary files of all creates, previews and histories. */
@@ -58,6 +56,7 @@ public final class AmendmentCoordinator implements AmendmentService {
   private final CommitLog log;
   private final CoordinatorContext context;
   private final DocumentParser documents;
+  private final ResendCheck resends;
   private final Forwarder forwarder;
   private final DocumentLeases leases;
   private final DocumentQueues queues;
@@ -135,7 +134,9 @@ public final class AmendmentCoordinator implements AmendmentService {
             new HeaderLocator(router.getHeaderGroups(), hint),
             new UnusedIds(federation, sources),
             new LargeWritePermits(),
-            new TemporaryDiskBudget(TEMPORARY_DISK_BYTES));
+            new TemporaryDiskBudget(TEMPORARY_DISK_BYTES),
+            new EarlierFederations(log));
+    resends = new ResendCheck(log, context.earlierFederations());
     documents = new DocumentParser(federation);
     forwarder = new Forwarder(peers.ownName(), peers.otherMediators());
     leases = new DocumentLeases(peers.ownName(), peers.otherMediators());
@@ -196,14 +197,21 @@ public final class AmendmentCoordinator implements AmendmentService {
     try {
       byte[] start = body.readNBytes(SMALL_BODY_BYTES);
       smallBody = start.length < SMALL_BODY_BYTES ? start : null;
-      return handleBody(
-          start,
-          body,
-          parser,
-          principal,
-          byteCount -> changeBodyMemory(memoryBudget, byteCount),
-          Deadline.createUnlimited(),
-          (request, bytes) -> submitRequest(request, bytes, principal, listener, maxEpoch));
+      AmendmentOutcome outcome =
+          handleBody(
+              start,
+              body,
+              parser,
+              principal,
+              byteCount -> changeBodyMemory(memoryBudget, byteCount),
+              Deadline.createUnlimited(),
+              (request, bytes) -> submitRequest(request, bytes, principal, listener, maxEpoch));
+      return outcome instanceof AmendmentOutcome.Aborted(DocfedException error)
+              && error != null
+              && error.getCode() == ErrorCode.ALREADY_EXISTS
+              && context.earlierFederations().exist()
+          ? resends.resolveRefusal(parser.getAmendmentId(), smallBody, error)
+          : outcome;
     } catch (OutdatedAmendmentException e) {
       throw e;
     } catch (BodyMemoryLimitException e) {
@@ -212,7 +220,8 @@ public final class AmendmentCoordinator implements AmendmentService {
       if (e.getCode() == ErrorCode.OVERLOADED) {
         return new AmendmentOutcome.Aborted(e);
       }
-      return refuseUnparsed(parser.getAmendmentId(), checkDefinition(e, smallBody, maxEpoch));
+      return resends.resolveRefusal(
+          parser.getAmendmentId(), smallBody, checkDefinition(e, smallBody, maxEpoch));
     }
   }
 
@@ -460,28 +469,7 @@ public final class AmendmentCoordinator implements AmendmentService {
     }
     return commit.info().bodyHash().equals(request.info().bodyHash())
         ? new AmendmentOutcome.Committed(commit.getNumber())
-        : refuseReusedId(request.info().amendmentId());
-  }
-
-  /** An invalid body cannot be the one that committed, so its refusal holds without the log. */
-  private AmendmentOutcome refuseUnparsed(@Nullable String amendmentId, DocfedException error) {
-    try {
-      if (amendmentId != null
-          && log.findAmendment(amendmentId, Deadline.after(INVALID_REQUEST_LOOKUP_TIMEOUT))
-              != null) {
-        return refuseReusedId(amendmentId);
-      }
-    } catch (DocfedException e) {
-      error.addSuppressed(e);
-    }
-    return new AmendmentOutcome.Aborted(error);
-  }
-
-  private static AmendmentOutcome refuseReusedId(String amendmentId) {
-    return new AmendmentOutcome.Aborted(
-        new DocfedException(
-            ErrorCode.ALREADY_EXISTS,
-            "amendment_id \"" + amendmentId + "\" has committed with a different body"));
+        : ResendCheck.refuseReusedId(request.info().amendmentId());
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.MemoryReservation;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
@@ -322,18 +323,39 @@ final class ChangeReport {
     private boolean canSkipCommitsFrom(long beforeVersion) {
       return context.router().getHeaderGroups().size() == 1
           && readCommits(id, beforeVersion, 1).stream()
-              .allMatch(commit -> hasRoot(readHeaderChange(commit)));
+              .allMatch(
+                  commit -> hasRoot(readHeaderChange(commit)) && listLaterFields(commit).isEmpty());
+    }
+
+    /**
+     * Returns the row filter's fields that were added after the commit, with a database's values.
+     * The commit's NULL in such a field says nothing.
+     */
+    private List<Field> listLaterFields(Commit.Amendment commit) {
+      Federation earlier = context.earlierFederations().findAt(commit.getNumber());
+      if (earlier == null) {
+        return List.of();
+      }
+      List<Field> earlierFields = earlier.getSchema().getHeader().fields();
+      return guard.getFilterFields().stream()
+          .filter(field -> earlierFields.stream().noneMatch(old -> old.index() == field.index()))
+          .filter(
+              field ->
+                  context.federation().getGroup(field).sources().stream()
+                      .anyMatch(Source::hasOwnerRows))
+          .toList();
     }
 
     /** Returns whether the commit is visible. */
     private boolean undoCommit(Commit.Amendment commit) {
       ChangeList.Entry change = readHeaderChange(commit);
       AmendmentInfo.Kind kind = commit.info().kind();
+      List<Field> laterFields = listLaterFields(commit);
       undoneVersion = commit.getNumber();
       if (kind == AmendmentInfo.Kind.DROP) {
         // A drop holds every part that had a row, so the other fields were null.
         resetHeader();
-        unknownFields.clear();
+        unknownFields.retainAll(laterFields);
       } else if (!hasRoot(change) && rootVersion > commit.getNumber()) {
         // An import or a rebaseline has replaced the read-only root of that time.
         resetHeader();
@@ -342,6 +364,7 @@ final class ChangeReport {
       if (change == null) {
         return isHeaderVisible();
       }
+      laterFields.forEach(change.knownFields::remove);
       boolean isVisible = true;
       if (kind != AmendmentInfo.Kind.DROP) {
         patchHeader(change.knownFields, change.after);

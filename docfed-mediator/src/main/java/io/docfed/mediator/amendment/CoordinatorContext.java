@@ -19,7 +19,8 @@ record CoordinatorContext(
     HeaderLocator locator,
     UnusedIds unusedIds,
     LargeWritePermits uploadPermits,
-    TemporaryDiskBudget diskBudget) {
+    TemporaryDiskBudget diskBudget,
+    EarlierFederations earlierFederations) {
   /** Returns a reader that prefetches nothing. */
   SourceReader createReader(DocumentId id, Snapshot snapshot) {
     return new SourceReader(this, id, snapshot, List.of());
