@@ -1,5 +1,6 @@
 package io.docfed.mediator;
 
+import io.docfed.mediator.cache.RingStore;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.CommitLog;
@@ -31,6 +32,7 @@ public final class Mediator implements AutoCloseable {
   private final Sources sources;
   private final SourceClient reader;
   private final Path temporaryDirectory;
+  private final RingStore cacheStore;
   private final FederatedReaderFactory readers;
   private final LiveSources liveSources;
   private final QueryService engine;
@@ -45,8 +47,9 @@ public final class Mediator implements AutoCloseable {
    *
    * @param cursorKey protects cursors. It is secret, and the same on all mediators of a cluster
    * @param temporaryDirectory holds spilled sorts and the like. Its content is deleted at start
+   * @param cacheStore holds the document cache, and may outlive this mediator
    */
-  public record Settings(byte[] cursorKey, Path temporaryDirectory) {}
+  public record Settings(byte[] cursorKey, Path temporaryDirectory, RingStore cacheStore) {}
 
   /** The caller keeps the ownership of commitLog and sources, and closes them after this. */
   public Mediator(
@@ -58,6 +61,7 @@ public final class Mediator implements AutoCloseable {
       throws IOException {
     this.federation = federation;
     this.commitLog = commitLog;
+    cacheStore = settings.cacheStore();
     this.sources = sources;
 
     temporaryDirectory = Files.createDirectories(settings.temporaryDirectory());
@@ -68,7 +72,7 @@ public final class Mediator implements AutoCloseable {
             federation,
             reader,
             sources.views(),
-            snapshot -> VersionFloor.find(commitLog, snapshot));
+            snapshot -> VersionFloor.find(commitLog, snapshot), settings.cacheStore());
     liveSources = new LiveSources(federation, commitLog);
     engine =
         new QueryEngine(
@@ -95,6 +99,10 @@ public final class Mediator implements AutoCloseable {
   public CommitLog commitLog() {
     return commitLog;
   }
+
+  public RingStore getCacheStore() {
+ return cacheStore;
+ }
 
   public QueryService getQueries() {
     return engine;

@@ -1,5 +1,6 @@
 package io.docfed.server;
 
+import io.docfed.mediator.cache.RingStore;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
@@ -64,6 +65,7 @@ public final class MediatorNode implements AutoCloseable {
   private final UnaryOperator<CommitLog> logDecorator;
   private final DefinitionHost host;
   private final AdmissionController admission;
+  private final RingStore cacheStore;
   private final RuntimeHolder runtimes = new RuntimeHolder();
   private final Deque<RetiredRuntime> retired = new ArrayDeque<>();
   private @Nullable ClientServer server;
@@ -80,6 +82,7 @@ public final class MediatorNode implements AutoCloseable {
     host =
         new DefinitionHost(
             bootstrap, Math.max(1, Runtime.getRuntime().availableProcessors() / 8), _ -> false);
+    cacheStore = new RingStore(settings.options().documentCacheBytes());
     admission =
         new AdmissionController(settings.options().limits(), host.getTransport()::hasStalledPeer);
   }
@@ -189,7 +192,7 @@ public final class MediatorNode implements AutoCloseable {
             new Mediator.Sources(
                 sources, sources, new ViewPlanner(federation, views.getHost(), views)),
             AmendmentCoordinator.Peers.connect(topology, bootstrap.nodeName(), transport),
-            new Mediator.Settings(bootstrap.credentials().deriveKey("cursor"), temporaryDirectory));
+            new Mediator.Settings(bootstrap.credentials().deriveKey("cursor"), temporaryDirectory, cacheStore));
     resources.register(mediator::close);
     Routes routes = mediator.createPeerRoutes(admission);
     views.getHost().addRoutes(routes);

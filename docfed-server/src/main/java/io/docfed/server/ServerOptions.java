@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls the certificate presented to clients, or null
  * @param allowPlaintext whether a mediator without a certificate may listen off loopback
+ * @param documentCacheBytes the size of the document cache, outside the heap, or 0 for none
  * @param auditMaxBytes the size of all rotated audit files together, or 0 to write no audit log
  * @param drainGrace how long a stopping mediator keeps serving while it reports itself unhealthy
  * @param warmUpTime how long a mediator runs sample searches before it reports itself healthy
@@ -22,11 +23,13 @@ public record ServerOptions(
     boolean allowPlaintext,
     @Nullable OidcSettings oidc,
     AdmissionLimits limits,
+    long documentCacheBytes,
     long auditMaxBytes,
     Duration slowQueryThreshold,
     Duration drainGrace,
     Duration warmUpTime) {
   private static final int MAX_SLOTS = 100_000;
+  private static final int MAX_DEFAULT_CACHE_MIB = 2048;
   private static final int MAX_MILLIS = 3_600_000;
 
   /** A certificate chain and its PKCS #8 key, both in PEM files. */
@@ -45,6 +48,7 @@ public record ServerOptions(
         "interactive_slots",
         "bulk_slots",
         "memory_budget_mib",
+"document_cache_mib",
         "audit_max_mib",
         "slow_query_ms",
         "drain_grace_ms",
@@ -54,6 +58,9 @@ public record ServerOptions(
         "cache_min_query_count");
     AdmissionLimits defaults = AdmissionLimits.createForThisProcess();
     int defaultMemoryMib = (int) (defaults.getBudgetBytes() >> 20);
+    // The JVM limits direct buffers to the heap's size, and the network needs some of them.
+    int maxCacheMib = (int) (Runtime.getRuntime().maxMemory() / 2 >> 20);
+    int defaultCacheMib = Math.min(maxCacheMib / 3, MAX_DEFAULT_CACHE_MIB);
     return new ServerOptions(
         section.find("tls").map(node -> parseTls(node, baseDirectory)).orElse(null),
         section.find("allow_plaintext").map(ConfigNode::asBoolean).orElse(false),
@@ -63,6 +70,7 @@ public record ServerOptions(
             getInt(section, "bulk_slots", 1, MAX_SLOTS, defaults.bulkSlots()),
             defaults.amendmentSlots(),
             (long) getInt(section, "memory_budget_mib", 16, 1 << 20, defaultMemoryMib) << 20),
+(long) getInt(section, "document_cache_mib", 0, maxCacheMib, defaultCacheMib) << 20,
         (long) getInt(section, "audit_max_mib", 0, Integer.MAX_VALUE, Integer.MAX_VALUE) << 20,
         Duration.ofMillis(getInt(section, "slow_query_ms", 0, MAX_MILLIS, 1000)),
         Duration.ofMillis(getInt(section, "drain_grace_ms", 0, MAX_MILLIS, 2000)),
@@ -82,6 +90,7 @@ public record ServerOptions(
             nodeCertificate == null,
             oidc,
             limits,
+ documentCacheBytes,
             auditMaxBytes,
             slowQueryThreshold,
             drainGrace,

@@ -1,5 +1,6 @@
 package io.docfed.server;
 
+import io.docfed.mediator.cache.RingStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -169,7 +170,7 @@ final class TestCluster implements AutoCloseable {
                 CommitLog.class, (_, method, arguments) -> callLog(method, arguments)),
             new Mediator.Sources(faults, sources, ViewAccess.NONE),
             AmendmentCoordinator.Peers.NONE,
-            new Mediator.Settings(new byte[32], mediatorDirectory.resolve("tmp")));
+            new Mediator.Settings(new byte[32], mediatorDirectory.resolve("tmp"), RingStore.NONE));
     resources.register(mediator::close);
 
     String yaml =

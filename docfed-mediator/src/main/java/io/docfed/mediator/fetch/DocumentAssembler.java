@@ -1,5 +1,6 @@
 package io.docfed.mediator.fetch;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
@@ -43,12 +44,14 @@ public final class DocumentAssembler {
   private static final int GROWTH_MARGIN = 4;
 
   private final BindJoin bindJoin;
+  private final List<Projection> projections;
   private final List<FetchPlan> plans;
   private final DocumentJsonWriter writer;
   private final RowCopies copies;
   private final Supplier<List<Fetches>> fetches = Suppliers.memoize(this::planFetches);
   private final int initialBatchSize;
   private int maxBatchSize;
+  private boolean isFirstBatch = true;
   private long reservedBytes;
   private long singleDocumentBytes;
 
@@ -81,6 +84,7 @@ public final class DocumentAssembler {
       List<FieldFilter> headerFilters,
       RowCopies copies) {
     this.bindJoin = bindJoin;
+    this.projections = projections;
     plans = new ArrayList<>(projections.size());
     boolean hasCollections = false;
     for (Projection projection : projections) {
@@ -165,11 +169,20 @@ public final class DocumentAssembler {
     release();
     IdList.Builder idBuilder = new IdList.Builder(positions.size());
     positions.forEach(position -> idBuilder.add(position.id()));
-    IdList ids = idBuilder.build();
-    List<TargetFetch.Batch> batches = fetchParts(ids);
+    IdList allIds = idBuilder.build();
+    CachedBatch cached = findCachedBatch(allIds);
+    IdList ids = cached == null ? allIds : readCachedDocuments(cached, allIds.size());
+    List<TargetFetch.Batch> batches = cached != null && ids.isEmpty() ? List.of() : fetchParts(ids);
+    if (cached != null && !ids.isEmpty()) {
+      cached.storeDocuments(batches.getFirst());
+    }
     return Iterables.transform(
         positions,
         position -> {
+          FetchedParts cachedParts = cached == null ? null : cached.findParts(position.id());
+          if (cachedParts != null) {
+            return new FetchedDocument(position, List.of(cachedParts), writer);
+          }
           int index = ids.indexOf(position.id());
           List<FetchedParts> parts = selectParts(batches, index);
           boolean lacksRows = false;
@@ -179,6 +192,30 @@ public final class DocumentAssembler {
           return new FetchedDocument(
               position, lacksRows ? fetchSingleDocument(position.id()) : parts, writer);
         });
+  }
+
+  /** Only a page uses the cache: a long scan would evict the documents that many users read. */
+  private @Nullable CachedBatch findCachedBatch(IdList ids) {
+    boolean isPage = isFirstBatch && ids.size() < WIDE_BATCH_SIZE && plans.size() == 1;
+    isFirstBatch = false;
+    return isPage
+        ? CachedBatch.tryCreate(
+            bindJoin.getRunner(), copies, projections.getFirst(), plans.getFirst(), ids)
+        : null;
+  }
+
+  /** Returns the ids that the cache lacks. */
+  private IdList readCachedDocuments(CachedBatch cached, int documentCount) {
+    IdList missingIds =
+        cached.readDocuments(fetches.get().getFirst().uncopiedTargets(), TARGET_BYTES);
+    reserveMemory(
+        cached.getByteCount() + (long) BYTES_PER_DOCUMENT * (documentCount - missingIds.size()));
+    return missingIds;
+  }
+
+  private void reserveMemory(long byteCount) {
+    bindJoin.getRunner().getContext().getGovernor().reserveMemory(byteCount);
+    reservedBytes += byteCount;
   }
 
   private static List<FetchedParts> selectParts(List<TargetFetch.Batch> batches, int index) {
@@ -263,8 +300,7 @@ public final class DocumentAssembler {
     long heapBytes =
         countBytes(batches, TargetFetch.Batch::getHeapBytes)
             + (long) BYTES_PER_DOCUMENT * ids.size() * plans.size();
-    bindJoin.getRunner().getContext().getGovernor().reserveMemory(heapBytes);
-    reservedBytes = heapBytes;
+    reserveMemory(heapBytes);
     if (ids.size() >= WIDE_BATCH_SIZE) {
       long fittingCount = (long) TARGET_BYTES / GROWTH_MARGIN * ids.size() / Math.max(1, byteCount);
       maxBatchSize =

@@ -112,7 +112,7 @@ final class FetchedParts {
     for (FetchPlan.Part part : plan.parts()) {
       for (RowBlock block : getBlocks(part)) {
         if (block.shard().source().readOnly()
-            && block.result().getRowCount(block.documentIndex(), block.projectionIndex())
+            && block.getRowCount()
                 < Math.min(part.maxItems(), block.getTotalCount())) {
           return true;
         }

@@ -35,6 +35,15 @@ public record RowBlock(
     this(shard, projection, result, documentIndex, projectionIndex, null);
   }
 
+  /** Returns how many rows the fetch returned. */
+  int getRowCount() {
+    return result.getRowCount(documentIndex, projectionIndex);
+  }
+
+  ByteReader openRows() {
+    return result.openBlock(documentIndex, projectionIndex);
+  }
+
   public int getTotalCount() {
     return result.getTotalCount(documentIndex, projectionIndex);
   }

@@ -16,6 +16,11 @@ public interface RowCopies {
   /** Returns a view that holds what the projections read of those documents, or null. */
   @Nullable Copy findCopy(List<RowProjection> projections);
 
+  /** Returns the cache that the query may use, or null. */
+  default @Nullable DocumentCache findCache() {
+    return null;
+  }
+
   /** One view. */
   interface Copy {
     /** Returns the view as a source, which is not one of the federation's. */

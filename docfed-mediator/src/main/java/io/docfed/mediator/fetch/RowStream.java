@@ -30,8 +30,8 @@ final class RowStream {
     this.block = block;
     CopyContinuation continuation = block.continuation();
     copyReader = continuation == null ? null : continuation.openReader();
-    input = block.result().openBlock(block.documentIndex(), block.projectionIndex());
-    chunkRowCount = block.result().getRowCount(block.documentIndex(), block.projectionIndex());
+    input = block.openRows();
+    chunkRowCount = block.getRowCount();
     hasNextChunk = block.getTotalCount() > chunkRowCount;
     remainingRowCount = maxRows;
   }

@@ -160,6 +160,11 @@ public final class SubqueryRunner {
     return client.isReachable(shard);
   }
 
+  /** Like {@link #isReachable}, and false for a shard that this query excludes. */
+  boolean isAvailable(Shard shard) {
+    return isReachable(shard) && !context.isExcluded(shard);
+  }
+
   public SourceCosts getCosts(Source source) {
     return client.getCosts(source);
   }

@@ -1,5 +1,6 @@
 package io.docfed.mediator.search;
 
+import io.docfed.mediator.fetch.DocumentCache;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -47,8 +48,10 @@ final class FederatedReader implements DocumentReader {
   private final BindJoin bindJoin;
   private final FederatedSearch sources;
   private final ViewAccess.@Nullable Session views;
+  private final @Nullable DocumentCache cache;
 
-  FederatedReader(BindJoin bindJoin, FederatedSearch sources, ViewAccess.@Nullable Session views) {
+  FederatedReader(BindJoin bindJoin, FederatedSearch sources, ViewAccess.@Nullable Session views, @Nullable DocumentCache cache) {
+ this.cache = cache;
     this.bindJoin = bindJoin;
     this.sources = sources;
     this.views = views;
@@ -245,9 +248,11 @@ final class FederatedReader implements DocumentReader {
   }
 
   private RowCopies getCopies(Condition condition) {
-    return views == null
-        ? RowCopies.NONE
-        : VersionFloorCopy.wrap(views.getCopies(condition), runner.getVersionFloor());
+    if (views == null) {
+      return RowCopies.NONE;
+    }
+    RowCopies copies = VersionFloorCopy.wrap(views.getCopies(condition), runner.getVersionFloor());
+    return cache == null ? copies : cache.addTo(copies);
   }
 
   private DocumentSearch selectSearch(Scan scan) {

@@ -1,5 +1,8 @@
 package io.docfed.mediator.search;
 
+import org.jspecify.annotations.Nullable;
+import io.docfed.mediator.cache.RingStore;
+import io.docfed.mediator.fetch.DocumentCache;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.read.DocumentReader;
@@ -22,6 +25,7 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
   private final StatisticsCache statistics;
   private final RangeNarrower narrower = new RangeNarrower();
   private final ViewAccess views;
+  private final @Nullable DocumentCache cache;
   private final LongUnaryOperator versionFloors;
 
   /** Creates a factory whose readers use no materialized view. */
@@ -30,7 +34,7 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
   }
 
   public FederatedReaderFactory(Federation federation, SourceClient client, ViewAccess views) {
-    this(federation, client, views, _ -> 0);
+    this(federation, client, views, _ -> 0, RingStore.NONE);
   }
 
   /** {@code versionFloors} maps a snapshot's number to its {@link VersionFloor}. */
@@ -38,7 +42,8 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
       Federation federation,
       SourceClient client,
       ViewAccess views,
-      LongUnaryOperator versionFloors) {
+      LongUnaryOperator versionFloors, RingStore cacheStore) {
+ cache = DocumentCache.tryCreate(federation, cacheStore);
     this.versionFloors = versionFloors;
     this.views = views;
     this.federation = federation;
@@ -60,7 +65,7 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
     FederatedSearch sources =
         new FederatedSearch(bindJoin, statistics.get(snapshot, context.getDeadline()), narrower);
     return new FederatedReader(
-        bindJoin, sources, options.useViews() ? views.open(bindJoin, sources, snapshot) : null);
+        bindJoin, sources, options.useViews() ? views.open(bindJoin, sources, snapshot) : null, cache);
   }
 
   public FederationStatistics getStatistics() {

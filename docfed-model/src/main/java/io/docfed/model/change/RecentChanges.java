@@ -1,5 +1,6 @@
 package io.docfed.model.change;
 
+import org.jspecify.annotations.Nullable;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import java.util.Arrays;
@@ -48,6 +49,16 @@ public final class RecentChanges {
       index++;
     }
     return new RecentChanges(newLastNumber, newIds, newBounds);
+  }
+
+  public long getLastNumber() {
+    return lastNumber;
+  }
+
+  /** Returns a range that contains the commit's ids, or null if the commit is not known. */
+  public @Nullable IdRange findChangedIds(long number) {
+    long age = lastNumber - number;
+    return age < 0 || age >= changedIds.length ? null : changedIds[changedIds.length - 1 - (int) age];
   }
 
   /** As {@link Snapshot#getLastCommit(IdRange)}, but stops the search at {@code minNumber}. */

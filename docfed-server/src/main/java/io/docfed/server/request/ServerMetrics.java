@@ -1,5 +1,7 @@
 package io.docfed.server.request;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.docfed.mediator.cache.RingStore;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.mediator.admission.AdmissionController;
@@ -49,6 +51,12 @@ public final class ServerMetrics {
       registerLaneGauge("queued", lane, () -> load.get().queued());
       registerLaneGauge("overloaded", lane, () -> load.get().overloaded() ? 1 : 0);
     }
+  }
+
+  /** Does nothing if they are registered. */
+  public void registerCacheCounters(RingStore store) {
+    FunctionCounter.builder("docfed.document.cache.hits", store, RingStore::getHitCount).register(registry);
+    FunctionCounter.builder("docfed.document.cache.misses", store, RingStore::getMissCount).register(registry);
   }
 
   private void registerLaneGauge(String name, String lane, Supplier<Number> value) {

@@ -22,6 +22,7 @@ final class SampleQueries {
   private static final int MAX_CONJUNCTS = 3;
   private static final int MAX_FILTERS_PER_CONJUNCT = 2;
   private static final int MAX_COLLECTION_SIZE = 50;
+  private static final int QUERIES_PER_COLLECTION_SIZE = 32;
 
   /** Each rare construct appears in one of this many queries. */
   private static final int RARE_INVERSE_PROBABILITY = 8;
@@ -30,6 +31,7 @@ final class SampleQueries {
   private final List<JsonNode> documents;
   private final JsonNode firstId;
   private final Random random = new Random(0);
+  private int queryCount;
 
   /** A query that no view of all documents answers searches only the ids from {@code firstId}. */
   SampleQueries(Federation federation, List<JsonNode> documents, JsonNode firstId) {
@@ -85,10 +87,12 @@ final class SampleQueries {
         orderFields.isEmpty() || random.nextBoolean()
             ? identity
             : "d." + quote(draw(orderFields).name());
+    // Each size has its own entries in the document cache, so the fetches keep running too.
     return createQuery(
             isCount
                 ? "SELECT count(*)" + source
                 : "SELECT *" + source + " ORDER BY " + order + " DESC LIMIT 20")
+        .put("max_collection_size", MAX_COLLECTION_SIZE + queryCount++ / QUERIES_PER_COLLECTION_SIZE)
         .set("parameters", parameters);
   }
 
