@@ -1,6 +1,5 @@
 package io.docfed.mediator;
 
-import io.docfed.mediator.cache.RingStore;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.CommitLog;
@@ -8,6 +7,7 @@ import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.amendment.AmendmentService;
 import io.docfed.mediator.amendment.VersionOverlay;
+import io.docfed.mediator.cache.RingStore;
 import io.docfed.mediator.live.LiveSources;
 import io.docfed.mediator.load.Importer;
 import io.docfed.mediator.query.QueryEngine;
@@ -72,7 +72,8 @@ public final class Mediator implements AutoCloseable {
             federation,
             reader,
             sources.views(),
-            snapshot -> VersionFloor.find(commitLog, snapshot), settings.cacheStore());
+            snapshot -> VersionFloor.find(commitLog, snapshot),
+            settings.cacheStore());
     liveSources = new LiveSources(federation, commitLog);
     engine =
         new QueryEngine(
@@ -101,8 +102,8 @@ public final class Mediator implements AutoCloseable {
   }
 
   public RingStore getCacheStore() {
- return cacheStore;
- }
+    return cacheStore;
+  }
 
   public QueryService getQueries() {
     return engine;

@@ -8,13 +8,20 @@ public final class ClientCall {
   final int method;
   final Deadline deadline;
   final long queryId;
+  final boolean isIdempotent;
   final ResponseListener listener;
   byte[] payload;
   int id;
   volatile @Nullable ClientConnection connection;
 
   ClientCall(
-      int method, byte[] payload, Deadline deadline, long queryId, ResponseListener listener) {
+      int method,
+      byte[] payload,
+      Deadline deadline,
+      long queryId,
+      boolean isIdempotent,
+      ResponseListener listener) {
+    this.isIdempotent = isIdempotent;
     this.queryId = queryId;
     this.method = method;
     this.payload = payload;

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A peer's machine can restart without closing an idle connection. Calls therefore wait for the
  * answer to a ping after an idle period, and move to a new connection if the ping is reset.
+ * Idempotent calls follow the ping at once, and move too.
  */
 final class ClientConnection extends FramedConnection {
   private static final int MAX_CALL_COUNT = 16_384;
@@ -125,7 +126,9 @@ final class ClientConnection extends FramedConnection {
         awaitingFrame = true;
         writeFrame(Frames.PING, 0, Frames.EMPTY);
       }
-      if (unsentCalls.isEmpty() && canWriteRequest()) {
+      if (isVerifying
+          ? call.isIdempotent && channel.isWritable()
+          : unsentCalls.isEmpty() && canWriteRequest()) {
         writeRequest(call);
       } else {
         unsentCalls.add(call);
@@ -156,7 +159,9 @@ final class ClientConnection extends FramedConnection {
     sentCalls.put(call.id, call);
     awaitingFrame = true;
     byte[] payload = call.payload;
-    call.payload = Frames.EMPTY;
+    if (!isVerifying) {
+      call.payload = Frames.EMPTY;
+    }
     long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(call.deadline.getRemainingNanos());
     beginFrame(Frames.REQUEST, call.id, Frames.REQUEST_PREFIX_BYTES + payload.length)
         .writeShort(call.method)

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * <p>Every call ends at its deadline, and within 200 ms of that deadline's cancellation. A peer
  * that sends nothing for a second (longer on the bulk traffic class, and while this machine is
  * oversubscribed) fails its calls, and further calls fail immediately until it answers again. A
- * request that has been sent is never sent again here.
+ * request that has been sent is never sent again here, except by {@link #sendIdempotent}.
  */
 public final class Peer implements AutoCloseable {
   private final Transport transport;
@@ -41,19 +41,28 @@ public final class Peer implements AutoCloseable {
       byte[] payload,
       Deadline deadline,
       ResponseListener listener) {
-    return send(trafficClass, method, payload, deadline, QueryId.getCurrent(), listener);
+    return startCall(
+        trafficClass,
+        new ClientCall(method, payload, deadline, QueryId.getCurrent(), false, listener));
   }
 
-  /** Starts a call on behalf of {@code queryId}, whatever id this thread has bound. */
-  public ClientCall send(
+  /**
+   * Starts a call that may run twice, on behalf of {@code queryId}. It does not wait for an idle
+   * connection to be verified, and is sent again if that has been reset.
+   */
+  public ClientCall sendIdempotent(
       TrafficClass trafficClass,
       int method,
       byte[] payload,
       Deadline deadline,
       long queryId,
       ResponseListener listener) {
-    Frames.checkPayloadSize(payload);
-    ClientCall call = new ClientCall(method, payload, deadline, queryId, listener);
+    return startCall(
+        trafficClass, new ClientCall(method, payload, deadline, queryId, true, listener));
+  }
+
+  private ClientCall startCall(TrafficClass trafficClass, ClientCall call) {
+    Frames.checkPayloadSize(call.payload);
     Link link =
         switch (trafficClass) {
           case INTERACTIVE -> interactive;

@@ -84,6 +84,24 @@ class ReconnectionTest {
   }
 
   @Test
+  void idempotentCallMovesToANewConnectionAfterAPowerLoss() throws Exception {
+    assertEchoes(peer, TrafficClass.INTERACTIVE);
+    proxy.setModes(Mode.RESET, Mode.FORWARD);
+    Thread.sleep(1100);
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+
+    peer.sendIdempotent(
+        TrafficClass.INTERACTIVE,
+        ECHO,
+        MESSAGE,
+        Deadline.createUnlimited(),
+        0,
+        ResponseListener.createCompleting(response));
+
+    assertThat(response.get()).isEqualTo(MESSAGE);
+  }
+
+  @Test
   void peerIsStalledFromAnUnansweredPingUntilItsCallsFail() throws Exception {
     assertEchoes(peer, TrafficClass.INTERACTIVE);
     proxy.setModes(Mode.DISCARD, Mode.DISCARD);

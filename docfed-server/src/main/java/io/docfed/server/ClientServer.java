@@ -108,7 +108,7 @@ public final class ClientServer implements AutoCloseable {
     runtimes.subscribe(
         runtime -> {
           metrics.removeNodeGauges();
-metrics.registerCacheCounters(runtime.mediator().getCacheStore());
+          metrics.registerCacheCounters(runtime.mediator().getCacheStore());
           runtime.cluster().registerGauges(metrics);
           ViewEndpoint.registerGauges(runtime.views(), metrics);
         });

@@ -1,6 +1,5 @@
 package io.docfed.server;
 
-import io.docfed.mediator.cache.RingStore;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
@@ -13,6 +12,7 @@ import io.docfed.definition.host.DefinitionHost;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
+import io.docfed.mediator.cache.RingStore;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.rpc.Peer;
@@ -79,12 +79,16 @@ public final class MediatorNode implements AutoCloseable {
     this.bootstrap = bootstrap;
     this.directory = directory;
     this.logDecorator = logDecorator;
-    host =
-        new DefinitionHost(
-            bootstrap, Math.max(1, Runtime.getRuntime().availableProcessors() / 8), _ -> false);
+    host = new DefinitionHost(bootstrap, countEventLoops(), _ -> false);
     cacheStore = new RingStore(settings.options().documentCacheBytes());
     admission =
         new AdmissionController(settings.options().limits(), host.getTransport()::hasStalledPeer);
+  }
+
+  /** They decompress the responses, so a single one would delay all calls behind a large page. */
+  private static int countEventLoops() {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    return Math.max(processorCount < 6 ? 1 : 2, processorCount / 8);
   }
 
   /**
@@ -192,7 +196,8 @@ public final class MediatorNode implements AutoCloseable {
             new Mediator.Sources(
                 sources, sources, new ViewPlanner(federation, views.getHost(), views)),
             AmendmentCoordinator.Peers.connect(topology, bootstrap.nodeName(), transport),
-            new Mediator.Settings(bootstrap.credentials().deriveKey("cursor"), temporaryDirectory, cacheStore));
+            new Mediator.Settings(
+                bootstrap.credentials().deriveKey("cursor"), temporaryDirectory, cacheStore));
     resources.register(mediator::close);
     Routes routes = mediator.createPeerRoutes(admission);
     views.getHost().addRoutes(routes);

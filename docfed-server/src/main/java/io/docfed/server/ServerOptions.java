@@ -48,7 +48,7 @@ public record ServerOptions(
         "interactive_slots",
         "bulk_slots",
         "memory_budget_mib",
-"document_cache_mib",
+        "document_cache_mib",
         "audit_max_mib",
         "slow_query_ms",
         "drain_grace_ms",
@@ -59,7 +59,7 @@ public record ServerOptions(
     AdmissionLimits defaults = AdmissionLimits.createForThisProcess();
     int defaultMemoryMib = (int) (defaults.getBudgetBytes() >> 20);
     // The JVM limits direct buffers to the heap's size, and the network needs some of them.
-    int maxCacheMib = (int) (Runtime.getRuntime().maxMemory() / 2 >> 20);
+    int maxCacheMib = (int) ((Runtime.getRuntime().maxMemory() / 2) >> 20);
     int defaultCacheMib = Math.min(maxCacheMib / 3, MAX_DEFAULT_CACHE_MIB);
     return new ServerOptions(
         section.find("tls").map(node -> parseTls(node, baseDirectory)).orElse(null),
@@ -70,7 +70,7 @@ public record ServerOptions(
             getInt(section, "bulk_slots", 1, MAX_SLOTS, defaults.bulkSlots()),
             defaults.amendmentSlots(),
             (long) getInt(section, "memory_budget_mib", 16, 1 << 20, defaultMemoryMib) << 20),
-(long) getInt(section, "document_cache_mib", 0, maxCacheMib, defaultCacheMib) << 20,
+        (long) getInt(section, "document_cache_mib", 0, maxCacheMib, defaultCacheMib) << 20,
         (long) getInt(section, "audit_max_mib", 0, Integer.MAX_VALUE, Integer.MAX_VALUE) << 20,
         Duration.ofMillis(getInt(section, "slow_query_ms", 0, MAX_MILLIS, 1000)),
         Duration.ofMillis(getInt(section, "drain_grace_ms", 0, MAX_MILLIS, 2000)),
@@ -90,7 +90,7 @@ public record ServerOptions(
             nodeCertificate == null,
             oidc,
             limits,
- documentCacheBytes,
+            documentCacheBytes,
             auditMaxBytes,
             slowQueryThreshold,
             drainGrace,

@@ -1,6 +1,5 @@
 package io.docfed.server;
 
-import io.docfed.mediator.cache.RingStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -13,6 +12,7 @@ import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
+import io.docfed.mediator.cache.RingStore;
 import io.docfed.mediator.search.ViewAccess;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;

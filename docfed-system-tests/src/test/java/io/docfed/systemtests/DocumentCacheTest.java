@@ -48,7 +48,9 @@ class DocumentCacheTest {
     federation =
         LocalFederation.start(
             (ObjectNode) new YAMLMapper().readTree(FEDERATION),
-            IntStream.rangeClosed(0, LARGE_ORDER_ID).mapToObj(id -> createOrder(id).put("id", id)).toList(),
+            IntStream.rangeClosed(0, LARGE_ORDER_ID)
+                .mapToObj(id -> createOrder(id).put("id", id))
+                .toList(),
             2);
     client = federation.getClient(0);
     federation.waitUntilAViewAnswers("SELECT id FROM orders WHERE total > 0");
@@ -77,7 +79,8 @@ class DocumentCacheTest {
             Json.parseObject("{\"role\": \"analyst\", \"hidden_fields\": [\"items.price\"]}"));
     List<Long> snapshots = new ArrayList<>();
     for (int step = 0; step < 60; step++) {
-      snapshots.add(amendOrder(federation.getClient(step % 2), random.nextInt(LARGE_ORDER_ID), step));
+      snapshots.add(
+          amendOrder(federation.getClient(step % 2), random.nextInt(LARGE_ORDER_ID), step));
       for (int index = 0; index < 6; index++) {
         ApiClient user = random.nextBoolean() ? client : restricted;
         ObjectNode query =
@@ -103,7 +106,9 @@ class DocumentCacheTest {
       client.sendQuery(PAGE_SQL).requireError(503, "SOURCE_UNREACHABLE");
       ApiResponse partial =
           client.sendQuery(
-              ApiClient.createQuery(PAGE_SQL).put("max_collection_size", 7).put("allow_partial", true));
+              ApiClient.createQuery(PAGE_SQL)
+                  .put("max_collection_size", 7)
+                  .put("allow_partial", true));
       assertThat(partial.getStrings("/unreachable_sources")).containsExactly("warehouse");
     } finally {
       federation.startStoppedSources();
@@ -111,7 +116,9 @@ class DocumentCacheTest {
     client.waitUntilSourcesAreReachable();
 
     JsonNode answer =
-        client.sendQuery(ApiClient.createQuery(PAGE_SQL).put("max_collection_size", 7)).requireSuccess();
+        client
+            .sendQuery(ApiClient.createQuery(PAGE_SQL).put("max_collection_size", 7))
+            .requireSuccess();
     assertThat(answer.at("/rows/1/items")).isNotEmpty();
   }
 
@@ -125,7 +132,8 @@ class DocumentCacheTest {
   private static long amendOrder(ApiClient writer, int id, int step) {
     JsonNode changes =
         Json.parse(
-            "{\"upsert\": {\"items\": [{\"number\": %d, \"price\": %d, \"text\": \"new\"}]}}".formatted(step % 3, step));
+            "{\"upsert\": {\"items\": [{\"number\": %d, \"price\": %d, \"text\": \"new\"}]}}"
+                .formatted(step % 3, step));
     if (step % 10 == 0) {
       writer.sendAmendment("orders", id, Json.createObject().put("drop", true)).requireSuccess();
       changes = Json.createObject().set("create", createOrder(id).put("total", step + 1));

@@ -31,7 +31,8 @@ public final class RingStore {
   private final long capacityBytes;
   private final int segmentBytes;
   private final int segmentCount;
-  private final List<Stripe> stripes = Stream.generate(Stripe::new).limit(1 << STRIPE_BITS).toList();
+  private final List<Stripe> stripes =
+      Stream.generate(Stripe::new).limit(1 << STRIPE_BITS).toList();
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder missCount = new LongAdder();
 
@@ -128,7 +129,8 @@ public final class RingStore {
 
     /** Returns the bucket's slot with the hash's tag, or else its oldest. */
     private int findSlotIndex(long hash) {
-      int start = (int) ((hash >>> TAG_BITS) % (slots.length / SLOTS_PER_BUCKET)) * SLOTS_PER_BUCKET;
+      int start =
+          (int) ((hash >>> TAG_BITS) % (slots.length / SLOTS_PER_BUCKET)) * SLOTS_PER_BUCKET;
       int oldestIndex = start;
       for (int index = start; index < start + SLOTS_PER_BUCKET; index++) {
         if (slots[index] != 0 && hasTag(slots[index], hash)) {

@@ -1,6 +1,5 @@
 package io.docfed.mediator.fetch;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the fragments of a batch of documents in one round trip, and joins them on the identity.

@@ -76,7 +76,9 @@ public final class DocumentCache {
     return new CachingCopies(copies, this);
   }
 
-  /** Returns null if the query cannot use the cache for the plan, which is that of the projection. */
+  /**
+   * Returns null if the query cannot use the cache for the plan, which is that of the projection.
+   */
   @Nullable Layout findLayout(SubqueryRunner runner, Projection projection, FetchPlan plan) {
     if (runner.getOptions().trace()
         || projection.collections().isEmpty()

@@ -112,8 +112,7 @@ final class FetchedParts {
     for (FetchPlan.Part part : plan.parts()) {
       for (RowBlock block : getBlocks(part)) {
         if (block.shard().source().readOnly()
-            && block.getRowCount()
-                < Math.min(part.maxItems(), block.getTotalCount())) {
+            && block.getRowCount() < Math.min(part.maxItems(), block.getTotalCount())) {
           return true;
         }
       }

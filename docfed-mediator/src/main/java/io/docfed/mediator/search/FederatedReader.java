@@ -1,11 +1,11 @@
 package io.docfed.mediator.search;
 
-import io.docfed.mediator.fetch.DocumentCache;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.DocumentAssembler;
+import io.docfed.mediator.fetch.DocumentCache;
 import io.docfed.mediator.fetch.DocumentCodec;
 import io.docfed.mediator.fetch.FetchedDocument;
 import io.docfed.mediator.fetch.RowCopies;
@@ -50,8 +50,12 @@ final class FederatedReader implements DocumentReader {
   private final ViewAccess.@Nullable Session views;
   private final @Nullable DocumentCache cache;
 
-  FederatedReader(BindJoin bindJoin, FederatedSearch sources, ViewAccess.@Nullable Session views, @Nullable DocumentCache cache) {
- this.cache = cache;
+  FederatedReader(
+      BindJoin bindJoin,
+      FederatedSearch sources,
+      ViewAccess.@Nullable Session views,
+      @Nullable DocumentCache cache) {
+    this.cache = cache;
     this.bindJoin = bindJoin;
     this.sources = sources;
     this.views = views;

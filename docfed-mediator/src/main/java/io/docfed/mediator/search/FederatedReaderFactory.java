@@ -1,9 +1,8 @@
 package io.docfed.mediator.search;
 
-import org.jspecify.annotations.Nullable;
 import io.docfed.mediator.cache.RingStore;
-import io.docfed.mediator.fetch.DocumentCache;
 import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.fetch.DocumentCache;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.DocumentReaderFactory;
@@ -17,6 +16,7 @@ import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.VersionFloor;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Opens readers over a federation's sources, and holds what queries share. Thread-safe. */
 public final class FederatedReaderFactory implements DocumentReaderFactory {
@@ -42,8 +42,9 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
       Federation federation,
       SourceClient client,
       ViewAccess views,
-      LongUnaryOperator versionFloors, RingStore cacheStore) {
- cache = DocumentCache.tryCreate(federation, cacheStore);
+      LongUnaryOperator versionFloors,
+      RingStore cacheStore) {
+    cache = DocumentCache.tryCreate(federation, cacheStore);
     this.versionFloors = versionFloors;
     this.views = views;
     this.federation = federation;
@@ -65,7 +66,10 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
     FederatedSearch sources =
         new FederatedSearch(bindJoin, statistics.get(snapshot, context.getDeadline()), narrower);
     return new FederatedReader(
-        bindJoin, sources, options.useViews() ? views.open(bindJoin, sources, snapshot) : null, cache);
+        bindJoin,
+        sources,
+        options.useViews() ? views.open(bindJoin, sources, snapshot) : null,
+        cache);
   }
 
   public FederationStatistics getStatistics() {

@@ -30,7 +30,8 @@ class ChangeIndexTest {
       }
       changes =
           changes.append(
-              commits.size(), commits.subList(commits.size() - Math.min(4, addedCount), commits.size()));
+              commits.size(),
+              commits.subList(commits.size() - Math.min(4, addedCount), commits.size()));
       heads.add(new Snapshot(commits.size(), new long[0], changes));
       Snapshot snapshot = drawRecent(heads);
       assertThat(index.tryAdvance(snapshot)).isTrue();
@@ -42,7 +43,8 @@ class ChangeIndexTest {
         unchangedCount++;
         assertThat(
                 commits.subList(
-                    (int) Math.min(other, snapshot.number()), (int) Math.max(other, snapshot.number())))
+                    (int) Math.min(other, snapshot.number()),
+                    (int) Math.max(other, snapshot.number())))
             .noneMatch(ids -> ids.isEmpty() || ids.contains(id));
       }
     }

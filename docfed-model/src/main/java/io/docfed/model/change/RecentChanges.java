@@ -1,10 +1,10 @@
 package io.docfed.model.change;
 
-import org.jspecify.annotations.Nullable;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ids that the newest commits changed. A reader of one id range learns from it which commits it
@@ -58,7 +58,9 @@ public final class RecentChanges {
   /** Returns a range that contains the commit's ids, or null if the commit is not known. */
   public @Nullable IdRange findChangedIds(long number) {
     long age = lastNumber - number;
-    return age < 0 || age >= changedIds.length ? null : changedIds[changedIds.length - 1 - (int) age];
+    return age < 0 || age >= changedIds.length
+        ? null
+        : changedIds[changedIds.length - 1 - (int) age];
   }
 
   /** As {@link Snapshot#getLastCommit(IdRange)}, but stops the search at {@code minNumber}. */

@@ -1,14 +1,14 @@
 package io.docfed.server.request;
 
-import io.micrometer.core.instrument.FunctionCounter;
-import io.docfed.mediator.cache.RingStore;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.mediator.admission.AdmissionController;
+import io.docfed.mediator.cache.RingStore;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.Topology;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -55,8 +55,10 @@ public final class ServerMetrics {
 
   /** Does nothing if they are registered. */
   public void registerCacheCounters(RingStore store) {
-    FunctionCounter.builder("docfed.document.cache.hits", store, RingStore::getHitCount).register(registry);
-    FunctionCounter.builder("docfed.document.cache.misses", store, RingStore::getMissCount).register(registry);
+    FunctionCounter.builder("docfed.document.cache.hits", store, RingStore::getHitCount)
+        .register(registry);
+    FunctionCounter.builder("docfed.document.cache.misses", store, RingStore::getMissCount)
+        .register(registry);
   }
 
   private void registerLaneGauge(String name, String lane, Supplier<Number> value) {

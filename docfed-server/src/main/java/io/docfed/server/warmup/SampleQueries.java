@@ -92,7 +92,8 @@ final class SampleQueries {
             isCount
                 ? "SELECT count(*)" + source
                 : "SELECT *" + source + " ORDER BY " + order + " DESC LIMIT 20")
-        .put("max_collection_size", MAX_COLLECTION_SIZE + queryCount++ / QUERIES_PER_COLLECTION_SIZE)
+        .put(
+            "max_collection_size", MAX_COLLECTION_SIZE + queryCount++ / QUERIES_PER_COLLECTION_SIZE)
         .set("parameters", parameters);
   }
 

@@ -113,7 +113,7 @@ final class Replica {
             }
           }
         };
-    peer.send(
+    peer.sendIdempotent(
         TrafficClass.INTERACTIVE,
         request.method(),
         request.payload(),

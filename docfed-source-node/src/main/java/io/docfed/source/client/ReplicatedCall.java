@@ -160,7 +160,7 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
     void send() {
       TrafficClass trafficClass = request.bulk() ? TrafficClass.BULK : TrafficClass.INTERACTIVE;
       ClientCall sent =
-          replica.peer.send(
+          replica.peer.sendIdempotent(
               trafficClass,
               request.method(),
               request.payload(),

@@ -1,0 +1,34 @@
+# Caching documents by version
+
+## Problem
+
+A page's documents are read again for every search that shows them. In a profile at 1 million dossiers, the fetch was 11% of the mediator's samples, most of its RPC threads' 10%, and 70% of the tariff's. At 3 billion the tariff used 4.4 of 21 ms a search, and its rows cross a network that costs 20 µs of CPU a KB.
+
+## What to keep
+
+| Option | Saves on a hit | Bytes for a dossier | Result |
+|---|---|--:|---|
+| **Rows as the sources encode them** | the calls and the fetches | 1,500 | Chosen. It serves every protocol and operator, and the most documents fit |
+| JSON | also 100 ns a row | 5,200 | Not built: a third as many documents fit, and sort keys and the PostgreSQL protocol need the rows too |
+| A Zstandard frame for each document | also the compression | 1,200 | Not built. Several clients decode only a body's first frame. Blocks of separate frames cannot be joined into one, because each assumes its own initial repeat offsets |
+| Whole answers | the search too | | Ruled out: it would only serve repeated queries |
+
+The entries are in a ring outside the heap. A cache of gigabytes on the heap would be copied by collections that are meant to take 20 ms.
+
+## Proving an entry current
+
+| Option | Result |
+|---|---|
+| Fetch each `_version` from a view | Not built: it keeps the calls to the view nodes, and adds a round trip when a version has changed |
+| Remove entries as commits arrive | Not built: a fetch at an older snapshot can insert after the removal |
+| **An upper bound of each document's last commit** | Chosen |
+
+Every head that a mediator reads carries the id bounds of the commits since the previous head. `ChangeIndex` writes each commit's number into a table by the hash of its id. The invariants are:
+
+1. A query uses or adds entries only once the index has all commits up to its snapshot.
+2. A commit that is unknown, or whose bounds are not exactly one id, counts for all documents. That includes empty bounds, which a first adoption has.
+3. An entry of snapshot E answers at snapshot S only if the document's bound is at most the smaller of the two. No commit between them then changed it.
+4. An entry answers only its own projection and version floor, in its own version of the definition. Hidden fields and `max_collection_size` are part of the projection, and a row filter is applied by the search.
+5. An entry holds every projected row. Partial and continued fetches add none.
+
+A live source's commits have wide bounds, so each would empty the cache. It is off in such federations.
