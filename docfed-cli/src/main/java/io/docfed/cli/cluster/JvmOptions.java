@@ -1,5 +1,6 @@
 package io.docfed.cli.cluster;
 
+import com.google.common.base.Ascii;
 import com.sun.management.OperatingSystemMXBean;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
@@ -27,7 +28,35 @@ public final class JvmOptions {
   private static final int MAX_NODES_PER_CORE = 8;
   private static final int MIN_VIEW_CORES = 4;
 
+  private static final int MAX_SMALL_HEAP_MIB = 512;
+
+  /** Costs the least CPU and memory, but stops the node for as long as its live heap is large. */
+  private static final List<String> SERIAL_COLLECTOR_OPTIONS =
+      List.of("-XX:+UseSerialGC", "-Xms64m", "-XX:-ShrinkHeapInSteps");
+
+  /**
+   * For a busy node, whose ten minutes of earlier versions would take a full collection up to a
+   * second. The free share keeps the live heap below the occupancy that starts a marking cycle.
+   */
+  private static final List<String> CONCURRENT_COLLECTOR_OPTIONS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-Xms128m",
+          "-XX:G1HeapRegionSize=2m",
+          "-XX:MaxGCPauseMillis=10",
+          "-XX:MaxTenuringThreshold=1",
+          "-XX:ParallelGCThreads=2",
+          "-XX:MinHeapFreeRatio=65",
+          "-XX:MaxHeapFreeRatio=85");
+
   private JvmOptions() {}
+
+  private static boolean hasSmallHeap(NodeConfig node) {
+    String heap = node.heap();
+    return heap != null
+        && Ascii.toLowerCase(heap).endsWith("m")
+        && Integer.parseInt(heap.substring(0, heap.length() - 1)) <= MAX_SMALL_HEAP_MIB;
+  }
 
   /** Returns whether so many nodes share each core that their start-up work queues for minutes. */
   static boolean isOversubscribed(int localNodeCount) {
@@ -39,6 +68,14 @@ public final class JvmOptions {
       NodeConfig node, ClusterConfig config, int localNodeCount) {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    boolean isCrowdedPartition =
+        localNodeCount > Runtime.getRuntime().availableProcessors()
+            && config.files() != null
+            && config.federation().getSources().stream()
+                .anyMatch(
+                    source ->
+                        source.name().equals(node.node().source())
+                            && !source.getHeaderSelection().isEmpty());
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -92,28 +129,17 @@ public final class JvmOptions {
             "-XX:ParallelGCThreads=" + Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
       }
     } else {
-      // Little of these heaps is live, so one collector thread pauses briefly and costs the least
-      // CPU.
+      options.addAll(List.of("-Xmn32m", "-XX:MaxRAM=8g", "-XX:CICompilerCount=2"));
       options.addAll(
-          List.of(
-              "-XX:+UseSerialGC",
-              "-Xms64m",
-              "-Xmn32m",
-              "-XX:MaxRAM=8g",
-              "-XX:-ShrinkHeapInSteps",
-              "-XX:CICompilerCount=2"));
+          isOversubscribed(localNodeCount) || isCrowdedPartition || hasSmallHeap(node)
+              ? SERIAL_COLLECTOR_OPTIONS
+              : CONCURRENT_COLLECTOR_OPTIONS);
       if (isOversubscribed(localNodeCount)) {
         // Every process compiles the same code, and the optimizing compiler is 40% of that work.
         options.add("-XX:TieredStopAtLevel=1");
       }
     }
-    if (localNodeCount > Runtime.getRuntime().availableProcessors()
-        && config.files() != null
-        && config.federation().getSources().stream()
-            .anyMatch(
-                source ->
-                    source.name().equals(node.node().source())
-                        && !source.getHeaderSelection().isEmpty())) {
+    if (isCrowdedPartition) {
       // Many partition processes compile the same code concurrently. Less inlining halves that
       // work, and
       // their calls then take 8% longer. journal/many-jvms.md has the measurements.
