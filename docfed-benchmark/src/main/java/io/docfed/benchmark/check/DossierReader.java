@@ -14,6 +14,7 @@ import io.docfed.benchmark.customs.Inspection;
 import io.docfed.benchmark.customs.LineItems;
 import io.docfed.benchmark.customs.Party;
 import io.docfed.benchmark.customs.Payment;
+import io.docfed.benchmark.owner.Balances;
 import io.docfed.benchmark.workload.DossierAttributes;
 import io.docfed.benchmark.workload.Search;
 import java.util.ArrayList;
@@ -96,6 +97,31 @@ final class DossierReader implements DossierAttributes {
       throw new WrongAnswerException(
           "dossier %d is torn: declared_value %d against items %d, DUTY amount %d against items %d (cents)",
           id.number, declaredValue.number, totalValue, payments.getFirst().amount(), totalDuty);
+    }
+    checkOwnerSums();
+  }
+
+  /**
+   * An owner's transaction on several rows keeps their sum. That of the duties is checked above.
+   */
+  private void checkOwnerSums() {
+    long nameBalance = 0;
+    for (Party party : parties) {
+      nameBalance += Balances.parseBalance(party.name());
+    }
+    long dayBalance = -payments.size() * data.generateDueDate(id.number);
+    for (Payment payment : payments) {
+      dayBalance += payment.dueDate();
+    }
+    long findingsBalance =
+        inspections.size() > 1 && inspections.get(1).inspectionNumber() == 2
+            ? Balances.parseBalance(inspections.get(0).findings())
+                + Balances.parseBalance(inspections.get(1).findings())
+            : 0;
+    if (nameBalance != 0 || findingsBalance != 0 || (payments.size() > 1 && dayBalance != 0)) {
+      throw new WrongAnswerException(
+          "dossier %d has a part of an owner's transaction: the changes sum to %d in parties, %d in payments and %d in inspections",
+          id.number, nameBalance, dayBalance, findingsBalance);
     }
   }
 

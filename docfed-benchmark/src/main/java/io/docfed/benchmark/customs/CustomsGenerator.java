@@ -276,6 +276,15 @@ public final class CustomsGenerator {
     return payments;
   }
 
+  public int generatePaymentCount(long id) {
+    return computePaymentCount(drawBits(Sequence.PAYMENTS, id));
+  }
+
+  /** Returns the epoch day on which each payment of the dossier is due. */
+  public long generateDueDate(long id) {
+    return generateLodgedAt(id) / DAY_SECONDS + 30;
+  }
+
   /** Returns whether {@link #generatePayments} has that status, without computing the amounts. */
   public boolean hasPaymentStatus(long id, String status) {
     long bits = drawBits(Sequence.PAYMENTS, id);
@@ -298,7 +307,7 @@ public final class CustomsGenerator {
         CodeLists.TAX_TYPES.get(paymentNumber - 1),
         status,
         amount,
-        lodgedAt / DAY_SECONDS + 30,
+        generateDueDate(id),
         paidAt);
   }
 

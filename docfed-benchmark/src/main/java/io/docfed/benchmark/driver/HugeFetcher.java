@@ -137,7 +137,7 @@ final class HugeFetcher implements AutoCloseable {
     }
   }
 
-  private static void sleepUntil(long time) {
+  static void sleepUntil(long time) {
     while (time - System.nanoTime() > 0) {
       LockSupport.parkNanos(time - System.nanoTime());
     }

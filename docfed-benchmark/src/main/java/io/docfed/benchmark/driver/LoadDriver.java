@@ -64,6 +64,7 @@ public final class LoadDriver {
     resolveAmendments();
     // A driver that neither amends nor compares needs no history, so it can run beside another.
     if (settings.sampling().samplesPerClass() > 0
+        || settings.ownerRate() > 0
         || !Objects.equals(settings.amendmentRate(), 0.0)) {
       checkDataSet();
     }
@@ -79,6 +80,7 @@ public final class LoadDriver {
         new LoadSettings(
             MOCK_RUN_DURATION,
             Objects.equals(real.amendmentRate(), 0.0) ? real.amendmentRate() : null,
+            0,
             MOCK_RUN_CONNECTION_COUNT,
             1,
             real.mix(),
@@ -171,7 +173,8 @@ public final class LoadDriver {
               .map(worker -> worker.startTraffic(recorder, workerRate, amendmentRate))
               .toList();
       Runnable awaitProbes = checks.startProbes(recorder.getEndTime(), random.split());
-      try (var _ = new HugeFetcher(workload, recorder)) {
+      try (var _ = new HugeFetcher(workload, recorder);
+          var _ = new OwnerTraffic(workload, recorder, random.split())) {
         recorder.awaitEnd();
         finishes.forEach(CompletableFuture::join);
       }

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * Everything about the traffic but the search rate.
  *
  * @param amendmentRate for each second, or null for a tenth of the search rate
+ * @param ownerRate the transactions of all live sources' owners, for each second
  * @param timeout from a request's scheduled time, after which it is a miss
  * @param trafficSeed seeds arrival times and parameters
  */
 public record LoadSettings(
     Duration duration,
     @Nullable Double amendmentRate,
+    double ownerRate,
     int connectionCount,
     int threadCount,
     Mix mix,
@@ -67,6 +69,7 @@ public record LoadSettings(
         amendmentRate == null || amendmentRate >= 0,
         "the amendment rate must not be negative, but is %s",
         amendmentRate);
+    checkArgument(ownerRate >= 0, "the owner rate must not be negative, but is %s", ownerRate);
     checkArgument(
         hugeFetches.rate() >= 0 && hugeFetches.slowBytesPerSecond() > 0,
         "invalid rate in %s",

@@ -6,6 +6,7 @@ import io.docfed.benchmark.check.ProbeChecker;
 import io.docfed.benchmark.check.QuerySender;
 import io.docfed.benchmark.check.ReferenceEvaluator;
 import io.docfed.benchmark.check.SampleVerifier;
+import io.docfed.benchmark.owner.OwnerValues;
 import io.docfed.benchmark.workload.ProbeGenerator;
 import io.docfed.benchmark.workload.Query;
 import io.docfed.benchmark.workload.SearchKind;
@@ -60,7 +61,9 @@ final class RunChecks {
    */
   void offerAnswer(
       Query query, long remainingNanos, Supplier<SampleVerifier.Sample> sampleSupplier) {
-    samples.offerAnswer(query.getKind(), sampleSupplier);
+    if (hasKnownMatches(query.getKind())) {
+      samples.offerAnswer(query.getKind(), sampleSupplier);
+    }
     if (remainingNanos <= MAX_CROSS_CHECK_AGE.toNanos()) {
       crossChecker.offerAnswer(query.getKind(), sampleSupplier);
     }
@@ -71,7 +74,8 @@ final class RunChecks {
    * action that waits for them. A probe that has not begun within the time budget is dropped.
    */
   Runnable startProbes(long endTime, SplittableRandom random) {
-    List<SearchKind> kinds = workload.settings().mix().listKinds();
+    List<SearchKind> kinds =
+        workload.settings().mix().listKinds().stream().filter(this::hasKnownMatches).toList();
     int probeCount = sampling.probesPerClass() * kinds.size();
     long durationNanos = workload.settings().duration().toNanos();
     ScheduledExecutorService executor =
@@ -108,11 +112,19 @@ final class RunChecks {
     return results;
   }
 
+  private boolean hasKnownMatches(SearchKind kind) {
+    return !workload.target().hasLiveSources() || !OwnerValues.affectsFilter(kind);
+  }
+
   /** Compares nothing while an amendment's outcome is unknown. */
   SampleVerifier.Result verifySamples() {
     boolean isHistoryKnown = workload.journal().listUnknownAmendments().isEmpty();
     return samples.verifySamples(
         new ReferenceEvaluator(workload.data(), workload.journal().listCommits()),
-        isHistoryKnown ? sampling.timeBudget() : Duration.ZERO);
+        isHistoryKnown ? sampling.timeBudget() : Duration.ZERO,
+        rows ->
+            workload.target().hasLiveSources()
+                ? OwnerValues.removeFromRows(workload.data(), rows)
+                : rows);
   }
 }

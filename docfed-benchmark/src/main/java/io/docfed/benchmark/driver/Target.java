@@ -1,5 +1,6 @@
 package io.docfed.benchmark.driver;
 
+import io.docfed.benchmark.owner.OwnerDatabases;
 import io.docfed.benchmark.report.CpuMeter;
 import java.net.URI;
 import java.util.List;
@@ -11,7 +12,13 @@ import java.util.List;
  *     the default {@link javax.net.ssl.SSLContext}
  * @param tokens assigned to the connections round-robin, so that each can be a different user
  */
-public record Target(List<URI> mediators, List<String> tokens, CpuMeter cpuMeter) {
+public record Target(
+    List<URI> mediators, List<String> tokens, CpuMeter cpuMeter, OwnerDatabases owners) {
+  /** Describes a cluster without live sources. */
+  public Target(List<URI> mediators, List<String> tokens, CpuMeter cpuMeter) {
+    this(mediators, tokens, cpuMeter, OwnerDatabases.NONE);
+  }
+
   public Target {
     if (mediators.isEmpty() || tokens.isEmpty()) {
       throw new IllegalArgumentException(
@@ -26,6 +33,10 @@ public record Target(List<URI> mediators, List<String> tokens, CpuMeter cpuMeter
             "expected a mediator URL of the form http[s]://HOST:PORT, but got " + mediator);
       }
     }
+  }
+
+  public boolean hasLiveSources() {
+    return !owners.getSourceNames().isEmpty();
   }
 
   URI getMediator(int clientIndex) {

@@ -38,6 +38,12 @@ public record RunReport(
 
   public static final String HUGE_FETCH_SERIES = "huge_fetch";
 
+  /** The owners' transactions in their own databases. */
+  public static final String OWNER_COMMIT_SERIES = "owner_commit";
+
+  /** From the end of an owner's commit to the end of the first answer that shows it. */
+  public static final String OWNER_VISIBILITY_SERIES = "owner_visibility";
+
   public RunReport {
     // The field is absent from the files of earlier versions.
     checks = Objects.requireNonNullElse(checks, List.of());
@@ -125,8 +131,8 @@ public record RunReport(
 
   /**
    * Returns whether the run is correct, with p99 within {@code bound} overall and {@code
-   * classBound} in each class, and with at most 1% of its amendments and of its scheduled fetches
-   * missed.
+   * classBound} in each class, and with at most 1% of its amendments, of its scheduled fetches and
+   * of its owners' transactions missed.
    */
   public boolean meetsBounds(double bound, double classBound) {
     return wrongCount == 0
@@ -135,7 +141,8 @@ public record RunReport(
         && streamSearchLabels()
             .map(label -> warm.series().get(label))
             .allMatch(series -> series == null || series.p99() <= classBound)
-        && Stream.of(AMENDMENT_SERIES, HUGE_FETCH_SERIES)
+        && Stream.of(
+                AMENDMENT_SERIES, HUGE_FETCH_SERIES, OWNER_COMMIT_SERIES, OWNER_VISIBILITY_SERIES)
             .map(name -> warm.series().get(name))
             .allMatch(series -> series == null || series.missCount() * 100 <= series.count());
   }

@@ -157,7 +157,7 @@ public record RevisedDossier(CustomsGenerator data, long id, Revision revision)
   }
 
   /** Returns the unrevised line item that amendments change. A search never truncates it away. */
-  LineItem generateAmendableItem() {
+  public LineItem generateAmendableItem() {
     LineItems items = data.generateLineItems(id);
     return items.get(
         Hashes.toIndex(Hashes.hash(id, 1), Math.min(items.size(), Search.MAX_COLLECTION_SIZE)));

@@ -214,6 +214,7 @@ class LoadDriverTest {
         new LoadSettings(
             Duration.ofSeconds(1),
             amendmentRate,
+            0,
             60,
             2,
             Mix.STANDARD,

@@ -2,6 +2,7 @@ package io.docfed.cli.bench;
 
 import io.docfed.benchmark.driver.ClientTrust;
 import io.docfed.benchmark.driver.Target;
+import io.docfed.benchmark.owner.OwnerDatabases;
 import io.docfed.benchmark.report.CpuMeter;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
@@ -9,11 +10,15 @@ import io.docfed.cli.cluster.NodeProcesses;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
 import io.docfed.rpc.Topology;
+import io.docfed.store.postgresql.MappedDatabase;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +32,8 @@ import picocli.CommandLine.Option;
 
 /** The options that choose the cluster under test. */
 final class TargetOptions {
+  private static final Duration OWNER_SOCKET_TIMEOUT = Duration.ofSeconds(30);
+
   @Mixin private DataDirectoryOption dataDirectory = new DataDirectoryOption();
 
   @Option(
@@ -55,6 +62,12 @@ final class TargetOptions {
       description = "Also count the CPU time of this process and its children, such as a database.")
   private Map<String, Long> otherPids = new HashMap<>();
 
+  @Option(
+      names = "--owner-url",
+      paramLabel = "URL",
+      description = OwnerDatabases.URL_DESCRIPTION + " Default: those of DIR.")
+  private @Nullable String ownerUrl;
+
   ClusterDirectory getDirectory() {
     return new ClusterDirectory(dataDirectory.getPath());
   }
@@ -62,12 +75,14 @@ final class TargetOptions {
   /** CPU time is measured for the nodes of DIR that run on this machine. */
   Target buildTarget() throws IOException {
     List<URI> mediators = urls;
+    OwnerDatabases owners = OwnerDatabases.NONE;
     List<Path> authorities = authority == null ? List.of() : List.of(authority);
     Map<String, List<Long>> pidsByRole = new HashMap<>();
     otherPids.forEach((name, pid) -> pidsByRole.put(name, new ArrayList<>(List.of(pid))));
     if (urls.isEmpty() || getDirectory().holdsCluster()) {
       ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
       ClusterConfig config = directory.loadConfig();
+      owners = listOwnerDatabases(config.federation());
       if (authorities.isEmpty()) {
         authorities = config.listTrustedCertificates();
       }
@@ -97,9 +112,25 @@ final class TargetOptions {
             .filter(token -> !token.isEmpty())
             .toList();
     try {
-      return new Target(mediators, tokens, new CpuMeter(pidsByRole, otherPids.keySet()));
+      return new Target(
+          mediators,
+          tokens,
+          new CpuMeter(pidsByRole, otherPids.keySet()),
+          ownerUrl == null ? owners : OwnerDatabases.fromUrlTemplate(ownerUrl));
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()));
     }
+  }
+
+  private static OwnerDatabases listOwnerDatabases(Federation federation) {
+    Map<String, OwnerDatabases.Connector> connectors = new HashMap<>();
+    for (Source source : federation.listLiveSources()) {
+      connectors.put(
+          source.name(),
+          () ->
+              new MappedDatabase(federation.getSchema(), source)
+                  .connectWithoutSettings(OWNER_SOCKET_TIMEOUT));
+    }
+    return new OwnerDatabases(connectors);
   }
 }

@@ -1,5 +1,7 @@
 package io.docfed.cli.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.docfed.benchmark.driver.Compression;
 import io.docfed.benchmark.driver.LoadSettings;
 import io.docfed.benchmark.driver.Target;
@@ -8,12 +10,15 @@ import io.docfed.benchmark.workload.SearchParameters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that shape the traffic, apart from the search rate. Times are in seconds. */
 final class TrafficOptions {
+  private static final double DEFAULT_OWNER_RATE = 5000;
+
   @Option(
       names = "--duration",
       paramLabel = "S",
@@ -25,6 +30,13 @@ final class TrafficOptions {
       paramLabel = "R",
       description = "Amendments a second. Default: a tenth of the search rate.")
   private @Nullable Double amendmentRate;
+
+  @Option(
+      names = "--owner-rate",
+      paramLabel = "R",
+      description =
+          "Transactions a second that the owners of live sources commit in their databases. Default: 5000 if the driver amends and the cluster has live sources, else 0.")
+  private @Nullable Double ownerRate;
 
   @Option(
       names = "--mix",
@@ -150,9 +162,14 @@ final class TrafficOptions {
 
   /** Throws IllegalArgumentException for a value out of range. */
   LoadSettings buildSettings(Target target, int runIndex) {
+    checkArgument(
+        ownerRate == null || ownerRate == 0 || target.hasLiveSources(),
+        "--owner-rate needs a cluster directory with live sources, or --owner-url");
+    boolean hasOwnersByDefault = target.hasLiveSources() && !Objects.equals(amendmentRate, 0.0);
     return new LoadSettings(
         Duration.ofSeconds(durationSeconds),
         amendmentRate,
+        Objects.requireNonNullElse(ownerRate, hasOwnersByDefault ? DEFAULT_OWNER_RATE : 0),
         connectionCount,
         threadCount,
         mixes.get(Math.min(runIndex, mixes.size() - 1)),
