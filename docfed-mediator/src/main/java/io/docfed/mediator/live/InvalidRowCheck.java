@@ -29,8 +29,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which invalid rows one read could depend on. The mirrors and the views lack those rows,
@@ -131,11 +133,14 @@ final class InvalidRowCheck {
    * fields is unknown. The fields include those that the filter and the row filter read.
    */
   List<InvalidRow> findUncertainRows(Expression filter, Set<Field> fields, DocumentReader reader) {
-    List<Expression> conjuncts =
-        Expressions.getConjuncts(Expressions.and(options.rowFilter(), filter));
+    List<Expression> conjuncts = Expressions.getConjuncts(filter);
     List<InvalidRow> uncertain = new ArrayList<>();
     rootHeaders.stream()
-        .filter(row -> conjuncts.stream().noneMatch(conjunct -> excludesHeader(conjunct, row)))
+        .filter(this::isVisible)
+        .filter(
+            row ->
+                conjuncts.stream()
+                    .noneMatch(conjunct -> Objects.equals(evaluateConjunct(conjunct, row), false)))
         .forEach(uncertain::add);
     parts.stream()
         .filter(part -> !Collections.disjoint(part.fields(), fields))
@@ -148,26 +153,40 @@ final class InvalidRowCheck {
     return uncertain;
   }
 
-  private boolean excludesHeader(Expression conjunct, InvalidRow row) {
+  /**
+   * Throws if the row filter cannot decide, because any later step would disclose the row's values.
+   */
+  private boolean isVisible(InvalidRow row) {
+    List<@Nullable Boolean> results = new ArrayList<>();
+    Expressions.getConjuncts(options.rowFilter())
+        .forEach(conjunct -> results.add(evaluateConjunct(conjunct, row)));
+    if (!results.contains(false) && results.contains(null)) {
+      throw createError(row);
+    }
+    return !results.contains(false);
+  }
+
+  /** Returns whether the header satisfies the conjunct, or null if that is unknown. */
+  private @Nullable Boolean evaluateConjunct(Expression conjunct, InvalidRow row) {
     DocumentId id = row.key().id();
     if (id == null && Expressions.contains(conjunct, Expression.Identity.class::isInstance)) {
-      return isIdLookup(conjunct);
+      return isIdLookup(conjunct) ? false : null;
     }
     if (!collectFields(conjunct).stream()
         .allMatch(
             field ->
                 federation.getGroup(field).isRoot()
                     && !row.unknownFields().contains(field.index()))) {
-      return false;
+      return null;
     }
     EvaluationContext context = new EvaluationContext(options.parameters());
     context.setDocument(
         new Document(id == null ? DocumentId.of(0) : id, List.of(List.of(row.values()))));
     try {
-      return !Interpreter.isTrue(conjunct, context);
+      return Interpreter.isTrue(conjunct, context);
     } catch (DocfedException _) {
       // Its message could quote a row that the user may not read.
-      return false;
+      return null;
     }
   }
 
@@ -186,7 +205,8 @@ final class InvalidRowCheck {
   private List<InvalidRow> selectPossibleMatches(
       List<InvalidRow> rows, Set<Field> unknownFields, Expression filter, DocumentReader reader) {
     if (!Collections.disjoint(collectFields(options.rowFilter()), unknownFields)) {
-      return rows;
+      // The position of a row in the scan would disclose the id of a hidden document.
+      throw createError(rows.getFirst());
     }
     DataType idType = federation.getSchema().identityType();
     List<Expression> conjuncts = new ArrayList<>();

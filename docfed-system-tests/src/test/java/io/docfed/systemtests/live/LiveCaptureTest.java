@@ -278,6 +278,28 @@ class LiveCaptureTest {
   }
 
   @Test
+  void invalidHeaderOfUnknownVisibilityFailsQueriesWhateverItsValues() throws Exception {
+    ApiClient analyst = cluster.getClient().createAnalyst("clerk", "status = 'OPEN'");
+    cluster.execute(
+        "north", "UPDATE %s SET state = '?', cents = 777 WHERE ref = 18".formatted(ORDERS));
+    try {
+      for (String clause :
+          List.of(
+              "WHERE total > 7",
+              "WHERE total > 8",
+              "WHERE order_id = 19",
+              "ORDER BY order_id LIMIT 1",
+              "ORDER BY total LIMIT 1")) {
+        analyst
+            .sendQuery(LiveCluster.createCurrentQuery("SELECT order_id FROM orders " + clause))
+            .requireError(502, "SOURCE_ERROR");
+      }
+    } finally {
+      cluster.execute("north", "UPDATE %s SET state = 'O' WHERE ref = 18".formatted(ORDERS));
+    }
+  }
+
+  @Test
   void tooManyInvalidRowsFailTheSourceUntilTheyAreCorrected() throws Exception {
     cluster.execute(
         "stock",

@@ -5,6 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.change.RowKey;
+import io.docfed.model.config.FederationLoader;
+import io.docfed.source.capture.CaptureProvider;
+import io.docfed.source.capture.ChangeStream;
+import io.docfed.source.capture.OwnerDatabase;
 import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.store.postgresql.table.Sql;
 import io.docfed.systemtests.fixture.ApiClient;
@@ -14,7 +21,9 @@ import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.Polling;
 import java.sql.Connection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 /** Failures of the nodes and the databases, and changes that the stream does not describe. */
@@ -152,6 +161,54 @@ class LiveRecoveryTest {
       cluster.assertMirrorsEqualDatabases();
       Polling.waitUntil(
           "the earlier slots are dropped", () -> listSlots(cluster, "stock").size() == 1);
+    }
+  }
+
+  @Test
+  void scanThatWaitsForATableRewriteReadsAllRows() throws Exception {
+    try (OrderDatabases databases = OrderDatabases.start();
+        Connection owner = databases.getServer().connect("south")) {
+      Federation federation = FederationLoader.parse(databases.createFederation().toString());
+      OwnerDatabase database =
+          CaptureProvider.forSource(federation.getSchema(), federation.findSource("south"));
+      try (ChangeStream stream = database.createStream(1, Deadline.createUnlimited())) {
+        owner.setAutoCommit(false);
+        Sql.of("ALTER TABLE orders ADD token uuid DEFAULT gen_random_uuid()").execute(owner);
+        Set<RowKey> keys = ConcurrentHashMap.newKeySet();
+        CompletableFuture<Void> scan =
+            CompletableFuture.runAsync(
+                () -> {
+                  for (boolean hasNext = true; hasNext; ) {
+                    hasNext = stream.scanNextRange((key, _) -> keys.add(key));
+                  }
+                });
+        Polling.waitUntil(
+            "the scan waits for the table",
+            () -> Sql.of("SELECT FROM pg_locks WHERE NOT granted").queryExists(owner));
+        owner.commit();
+        scan.join();
+        assertThat(keys).hasSize(20);
+      }
+    }
+  }
+
+  @Test
+  void resynchronizesAfterCatalogChangesThatWereUndone() throws Exception {
+    OrderDatabases databases = OrderDatabases.start();
+    databases.execute(
+        "south",
+        "CREATE TYPE state AS ENUM ('OPEN', 'HELD'); ALTER TABLE orders ALTER status DROP DEFAULT, ALTER status TYPE state USING status::state");
+    try (LiveCluster cluster = LiveCluster.start(databases, databases.createFederation())) {
+      cluster.execute("stock", "ALTER TABLE lines DETACH PARTITION low_lines");
+      cluster.assertMirrorsEqualDatabases();
+      cluster.execute(
+          "stock",
+          "CREATE TABLE brief PARTITION OF lines FOR VALUES FROM (0) TO (1000); INSERT INTO lines VALUES (1, 1); DROP TABLE brief");
+      cluster.assertMirrorsEqualDatabases();
+      cluster.execute(
+          "south",
+          "ALTER TYPE state RENAME VALUE 'HELD' TO 'X'; UPDATE orders SET status = 'X'; ALTER TYPE state RENAME VALUE 'X' TO 'HELD'");
+      cluster.assertMirrorsEqualDatabases();
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.schema.Field;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.mapping.DateFormat;
@@ -17,8 +18,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +45,10 @@ final class CatalogFingerprint {
         types(id) AS (SELECT atttypid FROM mapped
           UNION SELECT unnest(ARRAY[typbasetype, typelem]) FROM pg_type JOIN types ON oid = id)
       SELECT concat_ws(' ',
-        (SELECT string_agg(concat_ws('/', id, link, relreplident, relpersistence, relispartition,
+        (SELECT string_agg(concat_ws('/', '#' || id, link, relreplident, relpersistence, relispartition,
             CASE WHEN link IS NOT NULL THEN relfilenode END), ',' ORDER BY id) FROM tree JOIN pg_class ON oid = id),
         (SELECT string_agg(concat(attnum, '/', version), ',' ORDER BY attnum) FROM mapped),
-        (SELECT string_agg(concat(e.oid, '/', enumlabel), ',' ORDER BY e.oid) FROM pg_enum e JOIN types ON enumtypid = id),
+        (SELECT string_agg(concat(e.oid, '/', e.xmin), ',' ORDER BY e.oid) FROM pg_enum e JOIN types ON enumtypid = id),
         (SELECT string_agg(DISTINCT indkey::text, ',') FROM pg_index JOIN root ON indrelid = id
           WHERE indisunique AND indisvalid AND indimmediate AND indpred IS NULL AND indkey::int2[] && ARRAY(SELECT attnum FROM mapped)
             OR indisprimary OR indisreplident)))""";
@@ -54,6 +57,11 @@ final class CatalogFingerprint {
       """
       (SELECT concat(p.xmin, ' ', (SELECT string_agg(concat(prrelid, '/', r.xmin), ',' ORDER BY prrelid)
           FROM pg_publication_rel r WHERE prpubid = p.oid)) FROM pg_publication p WHERE pubname = {})""";
+
+  private static final Pattern TABLE_ID = Pattern.compile("#([0-9]+)");
+
+  /** The fingerprint, and the OIDs of the mapped tables and their partitions that it covers. */
+  record Reading(String hash, Set<Long> tableIds) {}
 
   private final Sql query;
   private final String definition;
@@ -98,15 +106,24 @@ final class CatalogFingerprint {
         });
   }
 
-  String read(Connection connection) throws SQLException {
+  Reading read(Connection connection) throws SQLException {
     String catalog = query.queryStrings(connection).getFirst();
-    return Hashing.murmur3_128().hashString(definition + catalog, UTF_8).toString();
+    return new Reading(
+        Hashing.murmur3_128().hashString(definition + catalog, UTF_8).toString(),
+        TABLE_ID
+            .matcher(catalog)
+            .results()
+            .map(match -> Long.valueOf(match.group(1)))
+            .collect(Collectors.toSet()));
   }
 
-  void verify(Connection connection, String expected) throws SQLException {
-    if (!read(connection).equals(expected)) {
+  @CanIgnoreReturnValue
+  Reading verify(Connection connection, String expected) throws SQLException {
+    Reading reading = read(connection);
+    if (!reading.hash().equals(expected)) {
       throw new ContinuityException(
           "the source's mapping, or a mapped table's columns, keys, partitions or publication have changed");
     }
+    return reading;
   }
 }

@@ -34,6 +34,7 @@ final class PgOutputDecoder {
   private record Tuple(@Nullable String[] texts, boolean[] isOmitted) {}
 
   private final List<CapturedTable> tables;
+  private final Set<Long> knownTableIds;
   private final Map<Integer, List<Binding>> bindingsByTableId = new HashMap<>();
   private final Consumer<ChangeEvent> consumer;
   private final IntConsumer xidConsumer;
@@ -46,15 +47,13 @@ final class PgOutputDecoder {
 
   /** The xidConsumer receives the id of each transaction before its events. */
   PgOutputDecoder(
-      List<CapturedTable> tables,
-      WalPosition start,
-      Consumer<ChangeEvent> consumer,
-      IntConsumer xidConsumer) {
-    this.tables = tables;
+      PostgresChangeStream.Start start, Consumer<ChangeEvent> consumer, IntConsumer xidConsumer) {
+    tables = start.tables();
+    knownTableIds = start.tableIds();
     this.consumer = consumer;
     this.xidConsumer = xidConsumer;
-    position = start;
-    expectsRepetition = !start.isInitial();
+    position = start.position();
+    expectsRepetition = !position.isInitial();
   }
 
   void decodeMessage(ByteBuffer message) {
@@ -95,6 +94,11 @@ final class PgOutputDecoder {
   private void decodeRelation(ByteBuffer message) {
     int tableId = message.getInt();
     String tableName = readString(message) + "." + readString(message);
+    // The fingerprint cannot show a partition that was added and removed between two of its
+    // readings.
+    if (!knownTableIds.contains(Integer.toUnsignedLong(tableId))) {
+      throw new ContinuityException(tableName + " was added as a partition, or to the publication");
+    }
     message.get(); // The replica identity setting.
     List<String> names = new ArrayList<>();
     Set<String> identityNames = new HashSet<>();

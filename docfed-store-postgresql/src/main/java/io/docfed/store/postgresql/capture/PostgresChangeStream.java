@@ -30,8 +30,12 @@ final class PostgresChangeStream implements ChangeStream {
   private static final int MAX_PENDING_XID_COUNT = 100_000;
   private static final int FETCH_ROW_COUNT = 64;
 
-  /** The bound tables, and the position after which the stream delivers. */
-  record Start(List<CapturedTable> tables, WalPosition position) {}
+  /**
+   * The bound tables, and the position after which the stream delivers.
+   *
+   * @param tableIds see {@link CatalogFingerprint.Reading}
+   */
+  record Start(List<CapturedTable> tables, Set<Long> tableIds, WalPosition position) {}
 
   private final ControlConnection control;
   private final ReplicationReader reader;
@@ -60,7 +64,7 @@ final class PostgresChangeStream implements ChangeStream {
     this.clusterId = clusterId;
     this.start = start;
     scan = new TableScan(control, start.tables());
-    decoder = new PgOutputDecoder(start.tables(), start.position(), events::add, pendingXids::add);
+    decoder = new PgOutputDecoder(start, events::add, pendingXids::add);
   }
 
   /** Waits until every transaction from before the slot's creation is visible or aborted. */

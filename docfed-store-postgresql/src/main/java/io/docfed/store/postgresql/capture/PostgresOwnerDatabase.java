@@ -85,12 +85,15 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
           slots.dropIdleSlots(connection, clusterId, "");
           publication.createIfDifferent(connection, bindCheckedTables(connection));
           // A later change of the catalog, also one before the binding, changes the fingerprint.
-          String fingerprint = new CatalogFingerprint(database, publication).read(connection);
+          CatalogFingerprint.Reading fingerprint =
+              new CatalogFingerprint(database, publication).read(connection);
           List<CapturedTable> tables = bindCheckedTables(connection);
           String slotName = slots.generateName(clusterId);
           reader.createSlot(slotName);
           return new PostgresChangeStream.Start(
-              tables, new WalPosition(slotName, fingerprint, 0, 0, 0));
+              tables,
+              fingerprint.tableIds(),
+              new WalPosition(slotName, fingerprint.hash(), 0, 0, 0));
         });
   }
 
@@ -102,9 +105,11 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
         lifetime,
         (connection, _) -> {
           List<CapturedTable> tables = bindCheckedTables(connection);
-          new CatalogFingerprint(database, publication).verify(connection, position.fingerprint());
+          CatalogFingerprint.Reading fingerprint =
+              new CatalogFingerprint(database, publication)
+                  .verify(connection, position.fingerprint());
           slots.takeSlot(connection, position);
-          return new PostgresChangeStream.Start(tables, position);
+          return new PostgresChangeStream.Start(tables, fingerprint.tableIds(), position);
         });
   }
 

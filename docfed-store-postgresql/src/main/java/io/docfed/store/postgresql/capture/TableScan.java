@@ -18,7 +18,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /**
- * Reads all mapped tables in ranges of a unique index. Each range is one statement, so the scan
+ * Reads all mapped tables in ranges of a unique index. Each range is one transaction, so the scan
  * holds no lock and no snapshot for long.
  */
 final class TableScan {
@@ -48,15 +48,27 @@ final class TableScan {
   private boolean copyRange(
       Connection connection, CapturedTable table, BiConsumer<RowKey, CapturedRow> consumer)
       throws SQLException {
-    CopyOut copy;
+    // COPY takes its snapshot before its locks, and a rewritten table is empty to an older
+    // snapshot.
+    Sql.of("BEGIN").execute(connection);
+    boolean isLastRange = false;
     try {
-      copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(formatCopy(table));
+      Sql.of("{} LIMIT 0", table.selectRows()).execute(connection);
+      isLastRange = copyRows(connection, table, consumer) < RANGE_ROW_COUNT;
     } catch (SQLException e) {
-      if (LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
-        return false;
+      if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+        throw e;
       }
-      throw e;
     }
+    Sql.of("ROLLBACK").execute(connection);
+    return isLastRange;
+  }
+
+  /** Returns the number of rows. */
+  private int copyRows(
+      Connection connection, CapturedTable table, BiConsumer<RowKey, CapturedRow> consumer)
+      throws SQLException {
+    CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(formatCopy(table));
     int columnCount = table.listColumnNames().size();
     int rowCount = 0;
     for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
@@ -65,7 +77,7 @@ final class TableScan {
       lastRow = texts;
       rowCount++;
     }
-    return rowCount < RANGE_ROW_COUNT;
+    return rowCount;
   }
 
   /** COPY takes no parameters. Unlike a query, it sends one row at a time. */

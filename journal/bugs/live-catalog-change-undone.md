@@ -1,0 +1,15 @@
+# A mirror kept the effects of DDL that was undone
+
+## Symptom
+
+An owner created a partition, filled it and dropped it, in one transaction or while capture lagged. The mirror kept the rows. An enum label that was renamed and renamed back left the intermediate label in the mirror.
+
+## Cause
+
+The fingerprint compared two states of the catalog, and neither change left a trace in it.
+
+## Fix
+
+The stream names each partition before its first row. One that the fingerprint does not cover now forces a resynchronization. Enum labels are hashed by their `xmin`, as columns and publications were.
+
+`LiveRecoveryTest.resynchronizesAfterCatalogChangesThatWereUndone` failed before the fix.
