@@ -17,6 +17,7 @@ import io.docfed.cli.source.DemoDatabases;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoreConfig;
 import io.docfed.rpc.Topology;
+import io.docfed.storage.DurableFiles;
 import io.docfed.store.postgresql.LocalPostgres;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -121,6 +122,11 @@ final class DemoCommand implements Callable<Integer> {
       try (MediatorClient client =
           cluster.getConfig().createClient(mediator, cluster.getDirectory().readAdminToken())) {
         if (databases.hasLiveSources()) {
+          if (isNew) {
+            DurableFiles.writeString(
+                cluster.getDirectory().getDataSetFile(),
+                ClusterImport.formatDataSet(seed, dossierCount));
+          }
           startup.markLoaded();
         } else if (isNew || isEmpty(client)) {
           // An earlier demo may have been killed before its import committed.

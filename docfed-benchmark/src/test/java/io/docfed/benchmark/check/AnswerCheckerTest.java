@@ -69,6 +69,18 @@ class AnswerCheckerTest {
   }
 
   @Test
+  void rejectsAPartOfAnOwnersTransaction() {
+    assertRejected("is torn", rows -> getFirstItem(rows, "line_items").put("duty", -1));
+    assertRejected(
+        "sum to 3 in parties", rows -> getFirstItem(rows, "parties").put("name", "Acme #3"));
+    assertRejected(
+        "a part of an owner's transaction",
+        rows ->
+            rows.forEach(
+                row -> ((ObjectNode) row.at("/payments/0")).put("due_date", "2000-01-01")));
+  }
+
+  @Test
   void rejectsEveryTruncationOfAnAnswer() {
     Search search = searches.drawSearch(QueryClass.LOOKUP, random);
     byte[] bytes = buildAnswer(search).toString().getBytes(UTF_8);

@@ -69,7 +69,7 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
    */
   public void importGenerated(long seed, long dossierCount)
       throws IOException, InterruptedException {
-    String dataSetText = "seed=" + seed + "\ndossiers=" + dossierCount + "\n";
+    String dataSetText = formatDataSet(seed, dossierCount);
     runImport(
         dataSetText,
         dataSetText,
@@ -94,6 +94,11 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
           .append('\n');
     }
     return description.toString();
+  }
+
+  /** Returns the content of {@link ClusterDirectory#getDataSetFile}. */
+  public static String formatDataSet(long seed, long dossierCount) {
+    return "seed=" + seed + "\ndossiers=" + dossierCount + "\n";
   }
 
   private void runImport(String inputDescription, @Nullable String dataSetText, Action action)

@@ -11,6 +11,7 @@ import com.google.common.collect.Streams;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.MemoryReservation;
@@ -234,6 +235,11 @@ final class ChangeReport {
 
   void writeHistory(DocumentId id, long beforeVersion, int limit, OutputStream output)
       throws IOException {
+    // The commits that are read later include all that these heads cover.
+    MirrorHeads mirrors =
+        context.federation().listLiveSources().isEmpty()
+            ? null
+            : context.log().readHead(Deadline.createUnlimited()).mirrors();
     PageReader reader =
         guard.hasRowFilter()
             ? new VisibleHistory(id)
@@ -263,6 +269,9 @@ final class ChangeReport {
     }
     json.writeEndArray();
     json.writeObjectField("next_before", page.isEmpty() ? null : oldestVersion);
+    if (mirrors != null) {
+      FreshnessJson.writeFields(json, context.federation().listLiveSources(), mirrors);
+    }
     json.writeEndObject();
     json.flush();
   }

@@ -102,11 +102,14 @@ public final class LiveSources implements SnapshotProvider {
       Freshness.Mirrors known = freshness.findMirrors();
       if (known == null || known.snapshot() != number) {
         Map<String, MirrorHead> heads = log.getCaptureLog().readHeads(number, deadline);
-        Map<String, MirrorHead> unverified =
-            Maps.filterValues(heads, head -> head.freshAsOf().equals(LeaderTime.UNKNOWN));
-        freshness.setMirrors(
-            new Freshness.Mirrors(
-                number, heads, Maps.toMap(unverified.keySet(), _ -> UNKNOWN_LAG)));
+        Map<String, String> problems = new HashMap<>();
+        freshness
+            .getEarlierStaleSources()
+            .forEach(name -> problems.put(name, "was stale when the query began; run it again"));
+        Maps.filterValues(heads, head -> head.freshAsOf().equals(LeaderTime.UNKNOWN))
+            .keySet()
+            .forEach(name -> problems.put(name, UNKNOWN_LAG));
+        freshness.setMirrors(new Freshness.Mirrors(number, heads, problems));
       }
       return snapshot;
     }

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param request with the first page's snapshot and current time
  * @param unreachableSources what the earlier pages lack, since later pages are then partial too
  * @param excludedShards those that later pages must not read, because earlier rows would change
+ * @param staleSources the live sources that were stale for the first page, which may not have
+ *     needed them
  * @param schemaHash identifies the schema, because an added or renamed field can rebind a name
  * @param logPosition identifies the snapshot's history, because a restored log reuses its number
  */
@@ -30,6 +32,7 @@ record Cursor(
     Position position,
     List<String> unreachableSources,
     List<String> excludedShards,
+    List<String> staleSources,
     int schemaHash,
     LogPosition logPosition) {
 
@@ -86,6 +89,7 @@ record Cursor(
     }
     SqlValueCodec.writeAll(output, unreachableSources.toArray());
     SqlValueCodec.writeAll(output, excludedShards.toArray());
+    SqlValueCodec.writeAll(output, staleSources.toArray());
     output.writeVarLong(schemaHash);
     logPosition.write(output);
   }
@@ -100,6 +104,7 @@ record Cursor(
             SqlValueCodec.read(input) instanceof List<?> key ? key.toArray() : null,
             input.readSignedVarLong(),
             input.readBoolean() ? PlannedOrder.read(input) : null),
+        SqlValueCodec.readStrings(input),
         SqlValueCodec.readStrings(input),
         SqlValueCodec.readStrings(input),
         input.readVarInt(),

@@ -241,6 +241,7 @@ final class PageSequence implements PageSource {
             planned),
         context.getUnreachableSources(),
         keepsKey ? List.of() : context.listMissingShards().stream().map(Shard::getName).toList(),
+        context.getFreshness().listStaleSources(),
         Cursor.hashSchema(query.getAccess().getSchema()),
         logPosition.get());
   }

@@ -110,6 +110,7 @@ public final class QueryEngine implements QueryService {
     }
     context.recordUnreachable(cursor.unreachableSources());
     context.excludeShards(cursor.excludedShards());
+    context.getFreshness().setEarlierStaleSources(cursor.staleSources());
     return startPage(cursor.request(), cursor.position(), user, context);
   }
 

@@ -117,6 +117,7 @@ final class SpooledPages implements PageSource {
             new Cursor.Position(rowCount, null, rowsHash, null),
             List.of(),
             List.of(),
+            context.getFreshness().listStaleSources(),
             Cursor.hashSchema(query.getAccess().getSchema()),
             logPosition.get());
   }

@@ -2,6 +2,7 @@ package io.docfed.mediator.read;
 
 import io.docfed.commitlog.capture.MirrorHead;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ public final class Freshness {
   private final SortedMap<String, Instant> timesBySource = new TreeMap<>();
   private volatile boolean requiresCurrentData;
   private volatile @Nullable Mirrors mirrors;
+  private volatile List<String> earlierStaleSources = List.of();
 
   /** Makes the snapshot include every transaction that an owner has committed by now. */
   public void requireCurrentData() {
@@ -38,6 +40,21 @@ public final class Freshness {
   /** A request that names the same snapshot then finds the same sources stale. */
   public void setMirrors(@Nullable Mirrors newMirrors) {
     mirrors = newMirrors;
+  }
+
+  /** Returns the sources that are stale at the request's snapshot. */
+  public List<String> listStaleSources() {
+    Mirrors known = mirrors;
+    return known == null ? List.of() : List.copyOf(known.problemsBySource().keySet());
+  }
+
+  /** Sets the sources that were stale when the first page of the request's cursor was read. */
+  public void setEarlierStaleSources(List<String> sourceNames) {
+    earlierStaleSources = sourceNames;
+  }
+
+  public List<String> getEarlierStaleSources() {
+    return earlierStaleSources;
   }
 
   public synchronized void recordSource(String sourceName, Instant freshAsOf) {

@@ -9,6 +9,7 @@ import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
+import io.docfed.store.postgresql.driver.OversizedRowException;
 import io.docfed.store.postgresql.table.MappedTable;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -107,6 +108,9 @@ public final class MappedDatabase {
   }
 
   public DocfedException translateError(SQLException error) {
-    return Database.translateError(settings, error);
+    OversizedRowException oversized = OversizedRowException.findCause(error);
+    return oversized == null
+        ? Database.translateError(settings, error)
+        : createError(String.valueOf(oversized.getMessage()));
   }
 }

@@ -110,6 +110,15 @@ class LiveRecoveryTest {
       assertThat(cluster.queryCurrent(count + " WHERE region = 'N'").getColumn("n"))
           .containsExactly("20");
       assertThat(client.fetchNextPage(firstPage).getColumn("order_id")).hasSize(10);
+      ApiResponse northPage =
+          client.sendQuery(
+              ApiClient.createQuery(
+                      "SELECT order_id FROM orders WHERE region = 'N' UNION ALL SELECT order_id FROM orders WHERE region = 'S'")
+                  .put("page_size", 15));
+      assertThat(northPage.getColumn("order_id")).hasSize(15);
+      client.fetchNextPage(northPage).requireError(503, "SOURCE_STALE");
+      assertThat(client.sendGet("/v1/documents/orders/1/history").getStrings("/stale_sources"))
+          .containsExactly("south");
 
       transaction.setAutoCommit(false);
       transaction.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
@@ -147,6 +156,13 @@ class LiveRecoveryTest {
           "south",
           "INSERT INTO tags VALUES (1001, 'a'); TRUNCATE orders; INSERT INTO orders (order_id) VALUES (1001)");
       cluster.execute("north", "TRUNCATE legacy.tags");
+      cluster.assertMirrorsEqualDatabases();
+      List<String> northSlots = listSlots(cluster, "north");
+      cluster.execute(
+          "north",
+          "UPDATE legacy.\"Orders\" SET cents = 5, clerk = repeat('x', 140000000) WHERE ref = 1");
+      cluster.assertMirrorsEqualDatabases();
+      assertThat(listSlots(cluster, "north")).isNotEqualTo(northSlots);
       cluster.assertMirrorsEqualDatabases();
 
       cluster.federation().stopSource("south");
@@ -208,6 +224,11 @@ class LiveRecoveryTest {
       cluster.execute(
           "south",
           "ALTER TYPE state RENAME VALUE 'HELD' TO 'X'; UPDATE orders SET status = 'X'; ALTER TYPE state RENAME VALUE 'X' TO 'HELD'");
+      cluster.assertMirrorsEqualDatabases();
+      cluster.execute(
+          "north",
+          "ALTER TABLE legacy.tags DROP CONSTRAINT tags_ref_tag_key; INSERT INTO legacy.tags (ref, tag, weight) VALUES (2, 'new', 7);"
+              + " DELETE FROM legacy.tags WHERE ref = 2 AND weight = 1; ALTER TABLE legacy.tags ADD UNIQUE (ref, tag)");
       cluster.assertMirrorsEqualDatabases();
     }
   }

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class CatalogFingerprint {
   /**
    * A root's relfilenode is omitted, because VACUUM FULL changes it, and its TRUNCATE has an event.
+   * A key that is dropped and added again has a new OID, and may have had duplicates meanwhile.
+   * REINDEX CONCURRENTLY keeps the OID of a constraint.
    */
   private static final String TABLE_EXPRESSION =
       """
@@ -49,7 +51,9 @@ final class CatalogFingerprint {
             CASE WHEN link IS NOT NULL THEN relfilenode END), ',' ORDER BY id) FROM tree JOIN pg_class ON oid = id),
         (SELECT string_agg(concat(attnum, '/', version), ',' ORDER BY attnum) FROM mapped),
         (SELECT string_agg(concat(e.oid, '/', e.xmin), ',' ORDER BY e.oid) FROM pg_enum e JOIN types ON enumtypid = id),
-        (SELECT string_agg(DISTINCT indkey::text, ',') FROM pg_index JOIN root ON indrelid = id
+        (SELECT string_agg(DISTINCT concat(indkey, '/', coalesce((SELECT min(oid) FROM pg_constraint
+            WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)), ',')
+          FROM pg_index JOIN root ON indrelid = id
           WHERE indisunique AND indisvalid AND indimmediate AND indpred IS NULL AND indkey::int2[] && ARRAY(SELECT attnum FROM mapped)
             OR indisprimary OR indisreplident)))""";
 

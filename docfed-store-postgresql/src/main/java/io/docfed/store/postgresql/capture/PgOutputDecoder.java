@@ -3,6 +3,7 @@ package io.docfed.store.postgresql.capture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ContinuityException;
@@ -133,9 +134,9 @@ final class PgOutputDecoder {
     Tuple newTuple = null;
     while (message.hasRemaining()) {
       if (message.get() == 'N') {
-        newTuple = readTuple(message);
+        newTuple = readTuple(message, bindings);
       } else {
-        oldTuple = readTuple(message);
+        oldTuple = readTuple(message, bindings);
       }
     }
     for (Binding binding : bindings) {
@@ -187,17 +188,30 @@ final class PgOutputDecoder {
     return texts;
   }
 
-  private static Tuple readTuple(ByteBuffer message) {
+  /** Skips the unmapped columns. */
+  private static Tuple readTuple(ByteBuffer message, List<Binding> bindings) {
     int columnCount = message.getShort();
     Tuple tuple = new Tuple(new String[columnCount], new boolean[columnCount]);
     for (int index = 0; index < columnCount; index++) {
       byte kind = message.get();
       tuple.isOmitted()[index] = kind == 'u';
-      if (kind == 't') {
-        tuple.texts()[index] = readText(message, message.getInt());
+      int length = kind == 't' ? message.getInt() : 0;
+      if (kind == 't' && isMapped(index, bindings)) {
+        tuple.texts()[index] = readText(message, length);
+      } else {
+        message.position(message.position() + length);
       }
     }
     return tuple;
+  }
+
+  private static boolean isMapped(int tupleIndex, List<Binding> bindings) {
+    for (Binding binding : bindings) {
+      if (Ints.contains(binding.tupleIndexes(), tupleIndex)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void decodeTruncate(ByteBuffer message) {
@@ -229,8 +243,8 @@ final class PgOutputDecoder {
   }
 
   private static String readText(ByteBuffer message, int length) {
-    byte[] bytes = new byte[length];
-    message.get(bytes);
-    return new String(bytes, UTF_8);
+    int start = message.position();
+    message.position(start + length);
+    return new String(message.array(), message.arrayOffset() + start, length, UTF_8);
   }
 }

@@ -6,6 +6,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.driver.OversizedRowException;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -128,6 +129,11 @@ final class ReplicationReader implements AutoCloseable {
   }
 
   private RuntimeException translateError(SQLException error) {
+    OversizedRowException oversized = OversizedRowException.findCause(error);
+    if (oversized != null) {
+      // A scan reads only the mapped columns.
+      return new ContinuityException("the stream cannot pass a change: " + oversized.getMessage());
+    }
     DocfedException translated = database.translateError(error);
     return PERMANENT_STATES.contains(String.valueOf(error.getSQLState()))
         ? new ContinuityException("the replication slot is unreadable: " + translated.getMessage())

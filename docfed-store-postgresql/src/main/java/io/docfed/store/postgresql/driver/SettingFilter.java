@@ -19,6 +19,8 @@ import java.util.Set;
  * its own values. So the output omits both. The driver closes a connection that reports another
  * DateStyle than ISO, so the input renames that report. Callers must not read dates as text.
  *
+ * <p>The driver allocates each message whole, so the input fails at an oversized row.
+ *
  * <p>Streams without a StartupMessage, such as those of TLS or a cancel request, pass unchanged.
  */
 final class SettingFilter {
@@ -32,6 +34,7 @@ final class SettingFilter {
   private static final int MESSAGE_HEADER_BYTES = 5;
 
   private static final byte PARAMETER_STATUS = 'S';
+  private static final byte COPY_DATA = 'd';
   private static final byte[] HIDDEN_NAME = "DateStyle".getBytes(ISO_8859_1);
 
   private boolean awaitsStartup = true;
@@ -45,6 +48,8 @@ final class SettingFilter {
 
   /** Whether those bytes are the start of a report of HIDDEN_NAME. */
   private boolean matchesHiddenName;
+
+  private boolean isCopyData;
 
   OutputStream filterOutput(OutputStream output) {
     return new FilterOutputStream(output) {
@@ -112,14 +117,18 @@ final class SettingFilter {
   }
 
   /** Replaces the last letter of HIDDEN_NAME, which is known only once the others have passed. */
-  private void renameReports(byte[] bytes, int start, int end) {
+  private void renameReports(byte[] bytes, int start, int end) throws OversizedRowException {
     for (int index = start; index < end; ) {
       long passedCount = 1;
       if (messagePosition == 0) {
         matchesHiddenName = bytes[index] == PARAMETER_STATUS;
+        isCopyData = bytes[index] == COPY_DATA;
         messageLength = 0;
       } else if (messagePosition < MESSAGE_HEADER_BYTES) {
         messageLength = messageLength << Byte.SIZE | Byte.toUnsignedInt(bytes[index]);
+        if (isCopyData && messageLength > OversizedRowException.MAX_BYTES) {
+          throw new OversizedRowException(messageLength);
+        }
       } else if (matchesHiddenName) {
         int nameIndex = (int) messagePosition - MESSAGE_HEADER_BYTES;
         matchesHiddenName = bytes[index] == HIDDEN_NAME[nameIndex];
