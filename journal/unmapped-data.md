@@ -38,6 +38,16 @@ The source cannot tell a move from a drop: both are deletes. Marking moves in th
 
 A prepare needs one of two replicas, but the owner's attachments may exist in only the other's database. So a move needs all replicas' answers. A preview uses those that answer, because the console commits nothing without one.
 
-## What remains
+## A row that arrives after the check
 
-The owner can add an attachment between the check and the apply. Holding locks until the commit was [rejected before](owners-data.md#a-committed-change-that-the-owners-tables-refuse), and refusing the apply would stop the shard.
+The owner can add an attachment between the check and the write, and [the cascade deleted it](bugs/move-deletes-late-attachment.md).
+
+| option | verdict |
+|---|---|
+| Hold locks until the commit | [Rejected before](owners-data.md#a-committed-change-that-the-owners-tables-refuse) |
+| Copy the reached rows to a side table | Needs `SELECT` on them, and cannot follow a trigger |
+| Mark moves in the commit | A replay into an older dump would stop at every attachment that the owner has since removed on purpose |
+| Check again before the write | Leaves a shorter race |
+| The check leaves a journal record under the request's hash, and the write of that commit compares the counters around its own deletes | Chosen. The cascade then acts like a restricting key: the node waits, and loses nothing |
+
+The record costs a move one flush at each replica, and expires at the horizon.

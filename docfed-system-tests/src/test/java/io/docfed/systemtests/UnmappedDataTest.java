@@ -16,6 +16,7 @@ import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.MongoDatabases;
+import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.PortRange;
 import io.docfed.systemtests.fixture.PostgresServer;
 import java.io.IOException;
@@ -160,6 +161,39 @@ class UnmappedDataTest {
     sendAmendment(client, 9, "{set: {region: N}}").requireSuccess();
     assertThat(queryNorth("SELECT concat_ws(' ', priority, label) FROM orders WHERE id = 9"))
         .isEqualTo("0.0 OPEN");
+  }
+
+  /** Only the write of a commit updates the checksums, so their lock lets the checks pass. */
+  @ParameterizedTest
+  @CsvSource({"21, attachments, '(9, 21)'", "22, scans, (22)"})
+  void keepsARowThatTheOwnerAddsAfterTheCheckOfAMove(long id, String table, String row)
+      throws Exception {
+    sendAmendment(client, id, "{create: {region: N, state: open, lines: [{n: 1}]}}")
+        .requireSuccess();
+    String countQuery = "SELECT count(*) FROM %s WHERE id = %d".formatted(table, id);
+    try (Connection owner = postgres.getServer().connect("north")) {
+      String orderQuery = "SELECT FROM orders WHERE id = " + id;
+      Polling.waitUntil("north has the order", () -> Sql.of(orderQuery).queryExists(owner));
+      owner.setAutoCommit(false);
+      Sql.of("LOCK docfed.checksums IN SHARE MODE").execute(owner);
+      sendAmendment(client, id, MOVE).requireSuccess();
+      Sql.of("INSERT INTO {} VALUES {}", table, row).execute(owner);
+      owner.commit();
+      owner.setAutoCommit(true);
+      Polling.waitUntil(
+          "north has applied or refused the move",
+          () ->
+              !Sql.of(orderQuery).queryExists(owner)
+                  || client.listUnreadySourceNodes().toString().contains("rows of " + table));
+
+      assertThat(Sql.of(countQuery).queryLong(owner)).isEqualTo(1);
+
+      Sql.of("DELETE FROM {} WHERE id = {}", table, id).execute(owner);
+      Polling.waitUntil("north has applied the move", () -> !Sql.of(orderQuery).queryExists(owner));
+    }
+    client.waitUntilSourcesAreReachable();
+    assertThat(client.sendQuery("SELECT region FROM orders WHERE id = " + id).getColumn("region"))
+        .containsExactly("S");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.docfed.mediator.amendment;
 
+import com.google.common.hash.HashCode;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
@@ -32,7 +33,7 @@ sealed interface AmendmentWriter {
   CompletableFuture<List<UnmappedData>> listAffectedData(
       Shard shard,
       DocumentChange change,
-      boolean needsAllReplicas,
+      @Nullable HashCode moveHash,
       Snapshot snapshot,
       Deadline deadline);
 
@@ -73,10 +74,10 @@ sealed interface AmendmentWriter {
     public CompletableFuture<List<UnmappedData>> listAffectedData(
         Shard shard,
         DocumentChange change,
-        boolean needsAllReplicas,
+        @Nullable HashCode moveHash,
         Snapshot snapshot,
         Deadline deadline) {
-      return shards.listAffectedData(shard, change, needsAllReplicas, snapshot, deadline);
+      return shards.listAffectedData(shard, change, moveHash, snapshot, deadline);
     }
 
     @Override
@@ -135,7 +136,7 @@ sealed interface AmendmentWriter {
     public CompletableFuture<List<UnmappedData>> listAffectedData(
         Shard shard,
         DocumentChange change,
-        boolean needsAllReplicas,
+        @Nullable HashCode moveHash,
         Snapshot snapshot,
         Deadline deadline) {
       return CompletableFuture.completedFuture(List.of());

@@ -207,7 +207,7 @@ final class DocumentDraft {
    * Passes the request's changes to the sink, header first. A refusal leaves the draft as it was.
    */
   void apply(AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
-    UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck();
+    UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck(request);
     if (request.operation() instanceof AmendmentRequest.Create && guard.hasRowFilter()) {
       // Only a create that would otherwise commit may reveal that its id is taken.
       computeChanges(request, guard, unmappedData, (_, _) -> {});
@@ -226,7 +226,7 @@ final class DocumentDraft {
   Map<Source, List<UnmappedData>> previewChanges(
       AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
     PreviewDryRun dryRun = reader.createPreviewDryRun(guard);
-    UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck();
+    UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck(request);
     computeChanges(
         request,
         guard,

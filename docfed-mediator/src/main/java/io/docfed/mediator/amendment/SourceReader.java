@@ -208,8 +208,8 @@ final class SourceReader {
     }
   }
 
-  UnmappedDataCheck createUnmappedDataCheck() {
-    return new UnmappedDataCheck(context, id, snapshot);
+  UnmappedDataCheck createUnmappedDataCheck(AmendmentRequest request) {
+    return new UnmappedDataCheck(context, id, snapshot, request.info().bodyHash());
   }
 
   WriteRuleCheck createWriteRuleCheck(PolicyGuard guard) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.hash.HashCode;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Protects the data of managed databases that no field maps, for one amendment. A row that moves to
@@ -36,6 +38,7 @@ final class UnmappedDataCheck {
   private final CoordinatorContext context;
   private final DocumentId id;
   private final Snapshot snapshot;
+  private final HashCode bodyHash;
 
   /** The rows that leave each managed database, as keys or as {@link RowChange#deleteAll}. */
   private final Map<Source, List<RowChange>> removalsBySource = new LinkedHashMap<>();
@@ -43,7 +46,9 @@ final class UnmappedDataCheck {
   /** The values of moved rows that their new tables have as defaults. */
   private final Multimap<Source, UnmappedData> restoredData = HashMultimap.create();
 
-  UnmappedDataCheck(CoordinatorContext context, DocumentId id, Snapshot snapshot) {
+  UnmappedDataCheck(
+      CoordinatorContext context, DocumentId id, Snapshot snapshot, HashCode bodyHash) {
+    this.bodyHash = bodyHash;
     this.context = context;
     this.id = id;
     this.snapshot = snapshot;
@@ -77,7 +82,7 @@ final class UnmappedDataCheck {
         }
       }
     }
-    querySources(movesBySource, true)
+    querySources(movesBySource, bodyHash)
         .forEach(
             (source, affected) -> {
               refuseLostData(source, omitRestoredDefaults(affected, header, items));
@@ -130,7 +135,7 @@ final class UnmappedDataCheck {
 
   private List<UnmappedData> queryDefaults(Source source) {
     return isManagedDatabase(source)
-        ? requireNonNull(querySources(Map.of(source, List.of()), false).get(source))
+        ? requireNonNull(querySources(Map.of(source, List.of()), null).get(source))
         : List.of();
   }
 
@@ -182,7 +187,7 @@ final class UnmappedDataCheck {
     tried.putAll(changesBySource);
     tried.keySet().removeIf(source -> !isManagedDatabase(source));
     Map<Source, List<UnmappedData>> affected = new LinkedHashMap<>();
-    querySources(tried, false)
+    querySources(tried, null)
         .forEach(
             (source, found) ->
                 affected.put(
@@ -194,7 +199,7 @@ final class UnmappedDataCheck {
   }
 
   private Map<Source, List<UnmappedData>> querySources(
-      Map<Source, List<RowChange>> rowsBySource, boolean needsAllReplicas) {
+      Map<Source, List<RowChange>> rowsBySource, @Nullable HashCode moveHash) {
     SourceCalls<List<UnmappedData>> calls = new SourceCalls<>();
     rowsBySource.forEach(
         (source, rows) ->
@@ -205,7 +210,7 @@ final class UnmappedDataCheck {
                     .listAffectedData(
                         context.federation().getShard(source, id),
                         new DocumentChange(id, rows),
-                        needsAllReplicas,
+                        moveHash,
                         snapshot,
                         Deadline.after(getTimeout(rows)))));
     Iterator<List<UnmappedData>> results = calls.awaitWrites().iterator();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
@@ -44,6 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sources that answer fetches by replaying the log up to the snapshot. The replay checks that each
@@ -215,7 +217,7 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   public CompletableFuture<List<UnmappedData>> listAffectedData(
       Shard shard,
       DocumentChange change,
-      boolean needsAllReplicas,
+      @Nullable HashCode moveHash,
       Snapshot snapshot,
       Deadline deadline) {
     return CompletableFuture.completedFuture(List.of());

@@ -1,5 +1,6 @@
 package io.docfed.mediator.load;
 
+import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
@@ -31,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Shards that keep each import in memory, and show those that the log has committed. */
 final class StagingShards implements ShardWriter, SourceClient {
@@ -81,7 +83,7 @@ final class StagingShards implements ShardWriter, SourceClient {
   public CompletableFuture<List<UnmappedData>> listAffectedData(
       Shard shard,
       DocumentChange change,
-      boolean needsAllReplicas,
+      @Nullable HashCode moveHash,
       Snapshot snapshot,
       Deadline deadline) {
     throw new UnsupportedOperationException();

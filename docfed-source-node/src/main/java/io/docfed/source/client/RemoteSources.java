@@ -1,5 +1,6 @@
 package io.docfed.source.client;
 
+import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The client of all source nodes in a cluster. */
 public final class RemoteSources implements SourceClient, ShardWriter, AutoCloseable {
@@ -107,13 +109,14 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   public CompletableFuture<List<UnmappedData>> listAffectedData(
       Shard shard,
       DocumentChange change,
-      boolean needsAllReplicas,
+      @Nullable HashCode moveHash,
       Snapshot snapshot,
       Deadline deadline) {
     ByteWriter request = beginPrepareRequest(shard, snapshot);
     change.write(request);
+    request.writeByteArray(moveHash == null ? new byte[0] : moveHash.asBytes());
     return AffectedDataCall.send(
-        replicaSets.get(shard.index()), request.toByteArray(), needsAllReplicas, deadline);
+        replicaSets.get(shard.index()), request.toByteArray(), moveHash != null, deadline);
   }
 
   @Override

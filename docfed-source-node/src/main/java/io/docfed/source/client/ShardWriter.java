@@ -1,5 +1,6 @@
 package io.docfed.source.client;
 
+import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
@@ -10,6 +11,7 @@ import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes invisible data to shards, ahead of the log entry that makes it visible. Thread-safe.
@@ -35,12 +37,14 @@ public interface ShardWriter {
    * Returns the unmapped data that the change would delete or update in the database of any
    * replica. Each replica has a database of its own, so their unmapped data can differ.
    *
-   * @param needsAllReplicas false to omit the replicas that fail, unless all do
+   * @param moveHash the body hash of an amendment that moves the removed rows. All replicas must
+   *     answer, and its commit then destroys no data that is added later. Null to omit the replicas
+   *     that fail, unless all do
    */
   CompletableFuture<List<UnmappedData>> listAffectedData(
       Shard shard,
       DocumentChange change,
-      boolean needsAllReplicas,
+      @Nullable HashCode moveHash,
       Snapshot snapshot,
       Deadline deadline);
 

@@ -64,4 +64,10 @@ public interface ConstraintValidator {
   default List<UnmappedData> listAffectedData(DocumentChange change, Deadline deadline) {
     return List.of();
   }
+
+  /**
+   * Until the next call, makes a write or a {@link #checkChanges} fail if its delete of one of
+   * these rows would destroy unmapped data. The rows are as in {@link #listAffectedData}.
+   */
+  default void setMovedRows(List<DocumentChange> removals) {}
 }

@@ -21,8 +21,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Finds the unmapped data that a change would delete or update, in a transaction that the caller
- * rolls back.
+ * Finds the unmapped data that a change would delete or update, in the caller's transaction.
  *
  * <p>The catalog cannot tell what a trigger does. So this applies the change, and compares the
  * transaction's row counters of all tables before and after. That covers cascades of any depth, and
@@ -109,11 +108,29 @@ final class AffectedDataFinder {
       for (Database.Work<List<UnmappedData>> comparison : comparisons) {
         affected.addAll(comparison.run(connection));
       }
-      rowCounts.forEach(
-          (key, count) ->
-              affected.add(new UnmappedData(key.getKey(), null, key.getValue(), count)));
+      addCountedRows(affected);
     }
     return affected;
+  }
+
+  /** Runs the statements of a change that only deletes, and returns what they have affected. */
+  List<UnmappedData> deleteRows(DocumentChange change, List<Sql> statements) throws SQLException {
+    List<UnmappedData> affected = new ArrayList<>();
+    for (MappedTable table : tables) {
+      Sql condition = matchRows(table, change, _ -> true);
+      if (!condition.equals(Sql.FALSE)) {
+        affected.addAll(new UnmappedColumnReader(connection, table).listDeleted(condition, false));
+      }
+    }
+    countEffects(statements, true);
+    countEffects(List.of(OwnerRules.formatConstraintCheck(connection)), true);
+    addCountedRows(affected);
+    return affected;
+  }
+
+  private void addCountedRows(List<UnmappedData> affected) {
+    rowCounts.forEach(
+        (key, count) -> affected.add(new UnmappedData(key.getKey(), null, key.getValue(), count)));
   }
 
   /** Returns the steps that find the values which triggers have replaced in the updated rows. */

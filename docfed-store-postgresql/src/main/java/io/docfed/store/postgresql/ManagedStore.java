@@ -75,6 +75,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   /** Those of requestedEmptyFields whose columns accept NULL. The others take their defaults. */
   private volatile Set<Field> emptyFields = Set.of();
 
+  private volatile MoveGuard moveGuard;
   private volatile boolean suspendsTriggers;
   private volatile long position;
   private volatile long importPosition;
@@ -89,6 +90,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
     stateTable = settings.getSideTable(SideTables.STATE);
     journalTable = settings.getSideTable(SideTables.JOURNAL);
     documentTable = settings.getSideTable(SideTables.DOCUMENTS);
+    moveGuard = new MoveGuard(settings, List.of());
     tables = state.tables();
     position = state.position();
     importPosition = state.importPosition();
@@ -341,7 +343,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
 
   private boolean applyWrite(Connection connection, StoreWrite write, Sql precondition)
       throws SQLException {
-    if (write.attachedImportId() == null && write.changes().size() <= 1) {
+    if (write.attachedImportId() == null && write.changes().size() <= 1 && moveGuard.isEmpty()) {
       // The common write takes one round trip.
       List<Sql> statements = listMetadataStatements(write, precondition);
       statements.addAll(listChecksumUpdates(write, TableChecksums::subtractRows));
@@ -374,7 +376,9 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
         connection ->
             executeAll(connection, listChecksumUpdates(write, TableChecksums::subtractRows)));
     for (DocumentChange change : write.changes()) {
-      steps.add(connection -> executeAll(connection, listStatements(change)));
+      steps.add(
+          connection ->
+              executeAll(connection, listStatements(deleteMovedRows(connection, change))));
     }
     steps.add(
         connection -> executeAll(connection, listChecksumUpdates(write, TableChecksums::addRows)));
@@ -390,6 +394,16 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
 
   private List<Sql> listStatements(DocumentChange change) {
     return new ChangeStatements(settings, tables.list()).listStatements(change, emptyFields);
+  }
+
+  @Override
+  public void setMovedRows(List<DocumentChange> removals) {
+    moveGuard = new MoveGuard(settings, removals);
+  }
+
+  private DocumentChange deleteMovedRows(Connection connection, DocumentChange change)
+      throws SQLException {
+    return moveGuard.deleteMovedRows(connection, tables.list(), change, this::listStatements);
   }
 
   private List<Sql> listChecksumUpdates(
@@ -477,10 +491,10 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
             ? Sql.of("SET CONSTRAINTS ALL IMMEDIATE")
             : OwnerRules.formatConstraintCheck(connection);
     for (DocumentChange change : changes) {
-      List<Sql> statements = new ArrayList<>(listStatements(change));
+      values.addAll(constrained.listRemoved(change));
+      List<Sql> statements = new ArrayList<>(listStatements(deleteMovedRows(connection, change)));
       statements.addAll(listPartitionChecks(change));
       statements.add(constraintCheck);
-      values.addAll(constrained.listRemoved(change));
       executeAll(connection, statements);
       values.addAll(constrained.listEntered(change));
     }

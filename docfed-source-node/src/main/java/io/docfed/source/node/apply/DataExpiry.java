@@ -56,6 +56,7 @@ public final class DataExpiry {
   private void expireUncommittedWrites(ShardData data, long oldestSnapshot) {
     data.intents.expire(oldestSnapshot);
     data.documents.expire(oldestSnapshot);
+    data.moves.expire(oldestSnapshot);
     data.imports.discardAbandoned(log);
     if (state.isReady() && (data.intents.needsFence() || data.documents.needsFence())) {
       fenceNumber = log.commitShardFence(shard.getName(), lifetime);

@@ -102,7 +102,9 @@ final class RefusedCommits {
             .map(ShardChange::change)
             .toList();
     try {
-      storage.run(data -> data.store.checkChanges(changes));
+      storage.run(
+          data ->
+              data.moves.runWithMovedRows(List.of(commit), () -> data.store.checkChanges(changes)));
       return null;
     } catch (DocfedException e) {
       if (e.getCode() != ErrorCode.INVALID_REQUEST && e.getCode() != ErrorCode.OVERLOADED) {

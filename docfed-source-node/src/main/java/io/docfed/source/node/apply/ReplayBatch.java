@@ -76,6 +76,10 @@ public record ReplayBatch(
       commits.forEach(commit -> collectPrefix(List.of(commit)).applyTo(data));
       return;
     }
+    data.moves.runWithMovedRows(commits, () -> writeTo(data));
+  }
+
+  private void writeTo(ShardData data) {
     List<String> intentKeys = new ArrayList<>();
     for (Commit.DocumentChanges commit : commits) {
       for (Commit.Amendment amendment : commit.amendments()) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
@@ -149,12 +150,16 @@ public final class PrepareService implements Runnable, AutoCloseable {
   private void listAffectedData(ServerCall call) {
     call.getDeadline().check();
     ByteReader input = new ByteReader(call.getPayload());
-    input.readVarLong();
+    long snapshot = input.readVarLong();
     input.readVarLong();
     DocumentChange change = DocumentChange.read(input);
+    byte[] moveHash = input.readByteArray();
     try {
       List<UnmappedData> affected =
           storage.call(data -> data.store.listAffectedData(change, call.getDeadline()));
+      if (moveHash.length > 0) {
+        storage.run(data -> data.moves.add(HashCode.fromBytes(moveHash), snapshot, change));
+      }
       call.respond(
           Codecs.encode(output -> Codecs.writeList(output, affected, UnmappedData::write)));
     } catch (RuntimeException e) {

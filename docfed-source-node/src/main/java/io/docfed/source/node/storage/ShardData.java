@@ -11,6 +11,7 @@ import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.mapping.Remapping;
+import io.docfed.source.node.prepare.CheckedMoves;
 import io.docfed.source.node.prepare.DocumentStaging;
 import io.docfed.source.node.prepare.Intents;
 import io.docfed.source.node.recovery.SharedCommits;
@@ -38,6 +39,7 @@ public final class ShardData implements AutoCloseable {
   public final Intents intents;
   public final ImportStaging imports;
   public final DocumentStaging documents;
+  public final CheckedMoves moves;
   public final SharedCommits sharedCommits;
 
   private final Map<List<FragmentView>, String> initialChecksums = new ConcurrentHashMap<>();
@@ -49,6 +51,7 @@ public final class ShardData implements AutoCloseable {
     imports = new ImportStaging(schema, shard, store, versions);
     intents = new Intents(store, versions, imports);
     documents = new DocumentStaging(schema, shard.source(), directory, store, versions);
+    moves = new CheckedMoves(store, versions);
     sharedCommits = new SharedCommits(shard, store);
   }
 
@@ -60,6 +63,7 @@ public final class ShardData implements AutoCloseable {
       if (!shard.source().readOnly()) {
         data.intents.load();
         data.imports.load();
+        data.moves.load();
         data.documents.discardUncommittedImports();
       }
       return data;
