@@ -7,7 +7,7 @@ import io.docfed.model.ErrorCode;
 public final class PeerUnavailableException extends DocfedException {
   private static final long serialVersionUID = 1;
 
-  PeerUnavailableException(String nodeName, String reason) {
+  public PeerUnavailableException(String nodeName, String reason) {
     super(ErrorCode.SOURCE_UNREACHABLE, "node " + nodeName + " is unreachable: " + reason);
   }
 }

@@ -102,6 +102,11 @@ public final class Transport implements AutoCloseable {
     return new Transport(this, newBinding);
   }
 
+  /** Returns the transport that owns the event loops. */
+  public Transport getRoot() {
+    return parent == null ? this : parent.getRoot();
+  }
+
   public DefinitionBinding getBinding() {
     return binding;
   }

@@ -2,10 +2,8 @@ package io.docfed.commitlog.client;
 
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.Federation;
-import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates {@link CommitLog} clients. */
@@ -37,8 +35,10 @@ public final class CommitLogs {
       Transport transport,
       boolean tracksMetadata) {
     HeadTracker tracker = new HeadTracker(federation, transport.getBinding());
-    List<Peer> members =
-        topology.getNodes(Topology.Role.COMMIT_LOG).stream().map(transport::connect).toList();
-    return new CommitLogClient(tracker, new RemoteConnection(members, tracker), tracksMetadata);
+
+    return new CommitLogClient(
+        tracker,
+        new RemoteConnection(new MemberPeers(topology, transport), tracker),
+        tracksMetadata);
   }
 }

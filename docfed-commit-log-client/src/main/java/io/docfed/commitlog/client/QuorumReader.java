@@ -2,18 +2,19 @@ package io.docfed.commitlog.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.docfed.commitlog.LogHead;
+import io.docfed.commitlog.protocol.HeadRequest;
+import io.docfed.commitlog.protocol.MemberList;
 import io.docfed.commitlog.protocol.MemberReport;
+import io.docfed.commitlog.protocol.Membership;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.protocol.QuorumRead;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
-import io.docfed.model.io.Codecs;
-import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
-import io.docfed.rpc.TrafficClass;
-import java.util.BitSet;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -43,11 +44,13 @@ final class QuorumReader {
   /** How often a waiting caller checks for its cancellation. */
   private static final long CANCELLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final QuorumRead UNSTARTED_READ = new QuorumRead(Membership.NONE);
+
   private static final ScheduledExecutorService TIMER =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("quorum-read-timer").factory());
 
-  private final List<Peer> members;
+  private final MemberPeers peers;
   private final HeadTracker tracker;
 
   /** The read in flight, and the one that callers join. */
@@ -56,18 +59,27 @@ final class QuorumReader {
   private @Nullable Round next;
   private boolean retryScheduled;
   private long lastJoinNanos;
-  private BitSet preferredMembers = new BitSet();
-  private volatile int leaderIndex = -1;
+  private Set<String> preferredNames;
 
-  QuorumReader(List<Peer> members, HeadTracker tracker) {
-    this.members = members;
+  /** The membership of the last confirmed leader. */
+  private volatile Membership membership = Membership.NONE;
+
+  private long membershipFingerprint;
+  private volatile @Nullable String leaderName;
+
+  QuorumReader(MemberPeers peers, HeadTracker tracker) {
+    this.peers = peers;
     this.tracker = tracker;
-    preferredMembers.set(0, members.size());
+    preferredNames = peers.listKnownNames();
   }
 
-  /** Returns the leader as of the last read, or -1. */
-  int getLeaderIndex() {
-    return leaderIndex;
+  /** Returns the leader as of the last read, or null before the first. */
+  @Nullable String getLeaderName() {
+    return leaderName;
+  }
+
+  Membership getMembership() {
+    return membership;
   }
 
   /** Returns null if no quorum has answered by expiryNanos, a value of System.nanoTime. */
@@ -99,17 +111,19 @@ final class QuorumReader {
 
   private void startNextRound() {
     Round round;
-    BitSet memberIndexes;
+    Set<String> names;
+    byte[] request;
     synchronized (this) {
       round = requireNonNull(next);
       next = null;
       current = round;
-      memberIndexes = preferredMembers;
-      round.request = Codecs.encode(tracker.getHead().position()::write);
-      round.inFlight.or(memberIndexes);
+      names = preferredNames;
+      request = new HeadRequest(tracker.getHead().position(), membershipFingerprint).encode();
+      round.read = new QuorumRead(membership);
+      round.inFlight.addAll(names);
       round.startNanos = System.nanoTime();
     }
-    round.send(memberIndexes);
+    round.send(names, request);
   }
 
   private synchronized void scheduleRetry() {
@@ -122,7 +136,7 @@ final class QuorumReader {
   /** Stops once every caller has timed out. The next caller then resumes the same read. */
   private void retryCurrentRound() {
     Round round;
-    BitSet idleMembers = new BitSet();
+
     synchronized (this) {
       retryScheduled = false;
       long now = System.nanoTime();
@@ -135,28 +149,44 @@ final class QuorumReader {
       if (round == null || now - round.startNanos < RETRY_NANOS / 2) {
         return;
       }
-      idleMembers.set(0, members.size());
-      idleMembers.andNot(round.inFlight);
-      round.inFlight.or(idleMembers);
     }
-    round.send(idleMembers);
+    askMembers(round, peers.listKnownNames());
   }
 
-  private void acceptReport(Round round, int memberIndex, @Nullable MemberReport report) {
+  /** Skips the members whose answer is pending. The request asks for the current addresses. */
+  private void askMembers(Round round, Set<String> names) {
+    Set<String> idleNames;
+    byte[] request;
+    synchronized (this) {
+      if (round != current) {
+        return;
+      }
+      idleNames = Sets.difference(names, round.inFlight).immutableCopy();
+      round.inFlight.addAll(idleNames);
+      request = new HeadRequest(tracker.getHead().position(), 0).encode();
+    }
+    round.send(idleNames, request);
+  }
+
+  private void acceptReport(Round round, String name, @Nullable MemberReport report) {
+    MemberList members = report == null ? null : report.members();
+    if (report != null && members != null) {
+      members
+          .nodes()
+          .forEach(report.head() != null ? peers::putAddress : peers::putAddressIfAbsent);
+    }
     Runnable completion;
     boolean hasNext;
     synchronized (this) {
-      round.inFlight.clear(memberIndex);
+      round.inFlight.remove(name);
       if (round != current || report == null) {
         return;
       }
-      QuorumRead.Result confirmed = round.read.addReport(memberIndex, report);
-      round.responders.set(memberIndex);
+      QuorumRead.Result confirmed = round.read.addReport(name, report);
       if (confirmed == null) {
         return;
       }
-      preferredMembers = selectMajority(confirmed.leaderIndex(), round.responders);
-      leaderIndex = confirmed.leaderIndex();
+      recordLeader(confirmed, round.read);
       try {
         LogHead head = tracker.applyUpdate(confirmed.head());
         completion = () -> round.result.complete(head);
@@ -179,46 +209,45 @@ final class QuorumReader {
     completion.run();
   }
 
-  private BitSet selectMajority(int leader, BitSet responders) {
-    BitSet majority = new BitSet();
-    majority.set(leader);
-    for (int i = responders.nextSetBit(0);
-        majority.cardinality() <= members.size() / 2;
-        i = responders.nextSetBit(i + 1)) {
-      majority.set(i);
+  private void recordLeader(QuorumRead.Result confirmed, QuorumRead read) {
+    if (!confirmed.membership().equals(membership)) {
+      membership = confirmed.membership();
+      membershipFingerprint = membership.computeFingerprint();
     }
-    return majority;
+    leaderName = confirmed.leaderName();
+    Set<String> quorum = new HashSet<>(Set.of(confirmed.leaderName()));
+    for (String name : membership.listNames()) {
+      if (read.hasConfirmed(name) && !membership.isQuorum(quorum::contains)) {
+        quorum.add(name);
+      }
+    }
+    preferredNames = quorum;
   }
 
   /** One read. The reader's monitor guards its fields. */
   private final class Round {
     final CompletableFuture<LogHead> result = new CompletableFuture<>();
-    final QuorumRead read = new QuorumRead(members.size());
-    final BitSet inFlight = new BitSet();
-    final BitSet responders = new BitSet();
-    byte[] request = {};
+    final Set<String> inFlight = new HashSet<>();
+    QuorumRead read = UNSTARTED_READ;
     int callerCount;
     long startNanos;
 
-    void send(BitSet memberIndexes) {
-      for (int i = memberIndexes.nextSetBit(0); i >= 0; i = memberIndexes.nextSetBit(i + 1)) {
-        int memberIndex = i;
+    void send(Set<String> names, byte[] request) {
+      for (String name : names) {
         ResponseListener listener =
             new ResponseListener() {
               @Override
               public void onResponse(byte[] payload) {
-                acceptReport(Round.this, memberIndex, MemberReport.decode(payload));
+                acceptReport(Round.this, name, MemberReport.decode(payload));
               }
 
               @Override
               public void onFailure(DocfedException failure) {
-                acceptReport(Round.this, memberIndex, null);
+                acceptReport(Round.this, name, null);
               }
             };
         Deadline deadline = Deadline.after(RemoteConnection.UNAVAILABLE_TIMEOUT);
-        members
-            .get(i)
-            .send(TrafficClass.INTERACTIVE, Methods.READ_HEAD, request, deadline, listener);
+        peers.send(name, Methods.READ_HEAD, request, deadline, listener);
       }
     }
   }

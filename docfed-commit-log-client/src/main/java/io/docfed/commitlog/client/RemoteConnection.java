@@ -1,6 +1,5 @@
 package io.docfed.commitlog.client;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.commitlog.Decision;
@@ -8,6 +7,7 @@ import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.DecisionCodec;
+import io.docfed.commitlog.protocol.MemberList;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.CoarseTimer;
@@ -16,12 +16,10 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.io.ByteReader;
 import io.docfed.rpc.ClientCall;
-import io.docfed.rpc.Peer;
 import io.docfed.rpc.PeerUnavailableException;
 import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -40,13 +38,20 @@ final class RemoteConnection implements LogConnection {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private final List<Peer> members;
+  private final MemberPeers peers;
   private final QuorumReader reader;
 
-  RemoteConnection(List<Peer> members, HeadTracker tracker) {
-    checkArgument(!members.isEmpty(), "the topology has no commit-log node");
-    this.members = members;
-    reader = new QuorumReader(members, tracker);
+  RemoteConnection(MemberPeers peers, HeadTracker tracker) {
+    this.peers = peers;
+    reader = new QuorumReader(peers, tracker);
+  }
+
+  /** Returns the leader and the members as of a read that starts after the call. */
+  LogMembers.State readMembers(Deadline deadline) {
+    readHead(deadline);
+    MemberList members = peers.createList(reader.getMembership());
+    return new LogMembers.State(
+        requireNonNull(reader.getLeaderName()), members.membership(), members.nodes());
   }
 
   @Override
@@ -57,8 +62,7 @@ final class RemoteConnection implements LogConnection {
   private LogHead readHead(Deadline deadline, long expiryNanos) {
     LogHead head = reader.readHead(deadline, expiryNanos);
     if (head == null) {
-      throw createUnavailableException(
-          "no leader was confirmed by a majority of the " + members.size() + " members");
+      throw createUnavailableException("no leader was confirmed by a majority of its members");
     }
     return head;
   }
@@ -84,15 +88,15 @@ final class RemoteConnection implements LogConnection {
   private byte[] callLeader(
       TrafficClass trafficClass, int method, byte[] request, Deadline deadline) {
     long expiryNanos = System.nanoTime() + UNAVAILABLE_TIMEOUT.toNanos();
-    if (reader.getLeaderIndex() < 0) {
+    if (reader.getLeaderName() == null) {
       readHead(deadline, expiryNanos);
     }
     while (true) {
-      int leaderIndex = reader.getLeaderIndex();
+      String leaderName = requireNonNull(reader.getLeaderName());
       CompletableFuture<byte[]> response = new CompletableFuture<>();
       ClientCall call =
-          members
-              .get(leaderIndex)
+          peers
+              .getPeer(leaderName)
               .send(
                   trafficClass,
                   method,
@@ -101,7 +105,7 @@ final class RemoteConnection implements LogConnection {
                   ResponseListener.createCompleting(response));
       String reason = "its leader did not answer";
       try {
-        while (reader.getLeaderIndex() == leaderIndex && System.nanoTime() - expiryNanos < 0) {
+        while (leaderName.equals(reader.getLeaderName()) && System.nanoTime() - expiryNanos < 0) {
           byte[] payload = poll(response, LEADER_CHECK_NANOS, deadline);
           if (payload != null) {
             return payload;
@@ -126,7 +130,7 @@ final class RemoteConnection implements LogConnection {
     }
   }
 
-  private static boolean isRetryable(DocfedException failure) {
+  static boolean isRetryable(DocfedException failure) {
     return failure instanceof PeerUnavailableException
         || failure.getCode() == ErrorCode.OVERLOADED
         || (failure.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE
@@ -155,6 +159,6 @@ final class RemoteConnection implements LogConnection {
 
   @Override
   public void close() {
-    members.forEach(Peer::close);
+    peers.close();
   }
 }

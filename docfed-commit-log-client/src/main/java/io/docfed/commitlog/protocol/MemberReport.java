@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param term an upper bound of every term in which the member has voted
  * @param head set only by the leader of that term, once it has applied the entries of earlier terms
+ * @param members set if the member's own membership differs from the request's
  */
-public record MemberReport(long term, @Nullable HeadUpdate head) {
+public record MemberReport(long term, @Nullable HeadUpdate head, @Nullable MemberList members) {
   public byte[] encode() {
     ByteWriter output = new ByteWriter();
     output.writeVarLong(term);
@@ -18,12 +19,18 @@ public record MemberReport(long term, @Nullable HeadUpdate head) {
     if (head != null) {
       head.write(output);
     }
+    output.writeBoolean(members != null);
+    if (members != null) {
+      members.write(output);
+    }
     return output.toByteArray();
   }
 
   public static MemberReport decode(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);
     return new MemberReport(
-        input.readVarLong(), input.readBoolean() ? HeadUpdate.read(input) : null);
+        input.readVarLong(),
+        input.readBoolean() ? HeadUpdate.read(input) : null,
+        input.readBoolean() ? MemberList.read(input) : null);
   }
 }

@@ -2,7 +2,7 @@ package io.docfed.commitlog.protocol;
 
 /** The commit log's RPC method numbers. */
 public final class Methods {
-  /** A {@link LogPosition} in, a {@link MemberReport} out. Any member answers. */
+  /** A {@link HeadRequest} in, a {@link MemberReport} out. Any member answers. */
   public static final int READ_HEAD = 1;
 
   /** A {@link Command} in, a {@link Decision} out. Only the leader answers. */
@@ -11,7 +11,7 @@ public final class Methods {
   /** A {@link Query} in, its answer out. Only the leader answers. */
   public static final int QUERY = 3;
 
-  /** A {@link LogPosition} in, a recovery probe out. Any member answers, also while it recovers. */
+  /** A position and a least term in, a recovery probe out. Any member answers. */
   public static final int PROBE = 4;
 
   /** Nothing in, a {@link LogNodeStatus} out. Any member answers. */
@@ -25,6 +25,12 @@ public final class Methods {
 
   /** A Raft index in, that entry's term and hash out. Any member answers. */
   public static final int ENTRY_DIGEST = 8;
+
+  /** The caller's {@link MemberList} in, the member's own out. Any member answers. */
+  public static final int EXCHANGE_ADDRESSES = 9;
+
+  /** A {@link MemberChange} in, nothing out once it has committed. Only the leader answers. */
+  public static final int CHANGE_MEMBERS = 10;
 
   /** The first of the numbers that carry Raft's own messages. */
   public static final int FIRST_RAFT_METHOD = 20;

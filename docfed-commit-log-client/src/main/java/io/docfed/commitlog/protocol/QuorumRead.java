@@ -1,6 +1,7 @@
 package io.docfed.commitlog.protocol;
 
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,31 +12,39 @@ import org.jspecify.annotations.Nullable;
  * leaders acknowledge writes, and only after applying them, so that answer contains every write
  * acknowledged before the read. Reports of any number of retries can be combined, because each was
  * made after the read began.
+ *
+ * <p>The majority is one of the leader's own membership. The client's may be outdated, and a
+ * removed member could confirm a deposed leader.
  */
 public final class QuorumRead {
-  private final long[] lowestTerms;
+  private final Membership requestedMembership;
+  private final Map<String, Long> lowestTerms = new HashMap<>();
   private @Nullable Result candidate;
 
   /** A leader's answer. */
-  public record Result(int leaderIndex, long term, HeadUpdate head) {}
+  public record Result(String leaderName, long term, HeadUpdate head, Membership membership) {}
 
-  public QuorumRead(int memberCount) {
-    lowestTerms = new long[memberCount];
-    Arrays.fill(lowestTerms, Long.MAX_VALUE);
+  /** Every request of the read has the fingerprint of requestedMembership, or none. */
+  public QuorumRead(Membership requestedMembership) {
+    this.requestedMembership = requestedMembership;
   }
 
   /** Records a report, and returns the result once a majority confirms it. */
-  public @Nullable Result addReport(int memberIndex, MemberReport report) {
-    lowestTerms[memberIndex] = Math.min(lowestTerms[memberIndex], report.term());
+  public @Nullable Result addReport(String memberName, MemberReport report) {
+    lowestTerms.merge(memberName, report.term(), Math::min);
     if (report.head() != null && (candidate == null || report.term() >= candidate.term())) {
-      candidate = new Result(memberIndex, report.term(), report.head());
+      Membership membership =
+          report.members() == null ? requestedMembership : report.members().membership();
+      candidate = new Result(memberName, report.term(), report.head(), membership);
     }
-    int confirmationCount = 0;
-    for (long term : lowestTerms) {
-      if (candidate != null && term <= candidate.term()) {
-        confirmationCount++;
-      }
-    }
-    return confirmationCount > lowestTerms.length / 2 ? candidate : null;
+    return candidate != null && candidate.membership().isQuorum(this::hasConfirmed)
+        ? candidate
+        : null;
+  }
+
+  /** Returns whether the member has reported no later term than the newest leader that answered. */
+  public boolean hasConfirmed(String memberName) {
+    return candidate != null
+        && lowestTerms.getOrDefault(memberName, Long.MAX_VALUE) <= candidate.term();
   }
 }

@@ -117,7 +117,7 @@ public final class CommitLogBackup {
     List<String> memberNames =
         topology.getNodes(Topology.Role.COMMIT_LOG).stream().map(Topology.Node::name).toList();
     try {
-      LogDirectory.prepare(directory, nodeName, memberNames);
+      LogDirectory.prepare(directory, nodeName);
       Path scratch = LogDirectory.getScratch(directory);
       Path extracted = Files.createDirectories(LogDirectory.getExtractedBackup(directory));
       // Edited in scratch, so that a killed restore never leaves an archive with the old metadata.

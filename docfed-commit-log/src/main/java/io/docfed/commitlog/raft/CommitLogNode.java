@@ -9,13 +9,11 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.commitlog.client.MemberPeers;
 import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.protocol.Query;
-import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
 import io.docfed.rpc.Credentials;
-import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
@@ -27,9 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -53,7 +49,7 @@ public final class CommitLogNode implements AutoCloseable {
       "Free disk space, or empty the directory if it is corrupt, and start the node again";
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int EVENT_LOOP_COUNT = 2;
   private static final long BACKOFF_SAMPLE_MILLIS = 200;
 
@@ -112,28 +108,27 @@ public final class CommitLogNode implements AutoCloseable {
     List<String> memberNames =
         topology.getNodes(Topology.Role.COMMIT_LOG).stream().map(Topology.Node::name).toList();
     checkArgument(memberNames.contains(nodeName), "%s is not a commit-log node", nodeName);
-    LogDirectory.prepare(directory, nodeName, memberNames);
+    LogDirectory.prepare(directory, nodeName);
     PeerId peerId = MemberOptions.createPeerId(nodeName);
     NodeManager.getInstance().addAddress(peerId.getEndpoint());
     node = new NodeImpl("docfed-" + GROUP_COUNTER.incrementAndGet(), peerId);
     try {
       Transport transport = new Transport(credentials, EVENT_LOOP_COUNT);
       closers.push(transport::close);
-      Map<String, Peer> peers = new LinkedHashMap<>();
-      memberNames.stream()
-          .filter(name -> !name.equals(nodeName))
-          .forEach(name -> peers.put(name, transport.connect(topology.getNode(name))));
+      MemberPeers peers = new MemberPeers(topology, transport);
+      MemberDirectory members = new MemberDirectory(topology.getNode(nodeName), peers, node);
       RocksKeyValueStore store =
           ArchiveStores.open(LogDirectory.getArchive(directory), this::stopOnFailure);
       closers.push(store::close);
-      disks = new MemberDisks(peers.values(), directory.toFile()::getUsableSpace);
+      disks = new MemberDisks(members, directory.toFile()::getUsableSpace);
       CompactionThrottle throttle = new CompactionThrottle(store, disks::readOwnFreeBytes);
       closers.push(
           Thread.ofPlatform().daemon().name("compaction-throttle").start(throttle)::interrupt);
 
       RaftNetwork network =
           new RaftNetwork(
-              peers,
+              peers::getPeer,
+              members::getMembership,
               gate,
               storage.getDiskMonitor(),
               storage.getElectionHold(),
@@ -162,7 +157,14 @@ public final class CommitLogNode implements AutoCloseable {
               Thread.ofPlatform().daemon().name("log-timer").factory());
       closers.push(timer::shutdownNow);
       member =
-          new LogMember(node, storage, stateMachine, gate, new GroupCommit(node, timer), disks);
+          new LogMember(
+              node, storage, stateMachine, gate, new GroupCommit(node, timer), disks, members);
+      Future<?> _ =
+          timer.scheduleWithFixedDelay(
+              () -> members.exchangeAddresses(members.listOtherMembers()),
+              0,
+              MemberDirectory.EXCHANGE_INTERVAL.toMillis(),
+              TimeUnit.MILLISECONDS);
       Future<?> _ =
           timer.scheduleWithFixedDelay(
               member::adjustElectionTimeout, 0, BACKOFF_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
@@ -179,7 +181,7 @@ public final class CommitLogNode implements AutoCloseable {
               disks::readOwnFreeBytes,
               storage::getLastLogIndex,
               () -> stateMachine.getArchive().getState().getAppliedIndex(),
-              () -> peers.values().stream().allMatch(CommitLogNode::isResponsive),
+              () -> members.listOtherMembers().stream().allMatch(members::isResponsive),
               this::stop);
       copyMonitor = monitor;
       network.addRoutes(routes, node, monitor);
@@ -194,7 +196,7 @@ public final class CommitLogNode implements AutoCloseable {
       closers.push(
           Thread.ofPlatform().daemon().name("space-reclaimer").start(reclaimer)::interrupt);
       Thread recovery =
-          Thread.startVirtualThread(new Recovery(peers, gate, member, this::stopAsForeign));
+          Thread.startVirtualThread(new Recovery(members, gate, member, this::stopAsForeign));
       closers.push(
           () -> {
             recovery.interrupt();
@@ -274,15 +276,6 @@ public final class CommitLogNode implements AutoCloseable {
       if (Files.exists(SnapshotFiles.getPath(directory, index))) {
         stopOnFailure(e);
       }
-      return false;
-    }
-  }
-
-  private static boolean isResponsive(Peer peer) {
-    try {
-      var _ = LogNodeStatus.fetch(peer, Deadline.after(STATUS_TIMEOUT));
-      return true;
-    } catch (DocfedException _) {
       return false;
     }
   }

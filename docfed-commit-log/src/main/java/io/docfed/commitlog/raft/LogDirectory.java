@@ -8,8 +8,6 @@ import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** The marker file that says whose data a directory holds, and in which format. */
@@ -19,10 +17,9 @@ final class LogDirectory {
 
   private LogDirectory() {}
 
-  /** Marks a new directory, or checks that an existing one belongs to this member of this group. */
-  static void prepare(Path directory, String nodeName, List<String> memberNames)
-      throws IOException {
-    String expected = formatMarker(DataFormat.VERSION, nodeName, memberNames);
+  /** Marks a new directory, or checks that an existing one belongs to this member. */
+  static void prepare(Path directory, String nodeName) throws IOException {
+    String expected = formatMarker(DataFormat.VERSION, nodeName);
     if (CommitLogBackup.isPartlyRestored(directory)) {
       throw new IOException("the restore of " + directory + " was interrupted: run it again");
     }
@@ -34,8 +31,9 @@ final class LogDirectory {
     if (Files.exists(marker)) {
       String actual = new String(Files.readAllBytes(marker), UTF_8).strip();
       // Each version adds kinds of commands and keys, and reads the earlier ones as they are.
-      if (IntStream.range(1, DataFormat.VERSION)
-          .anyMatch(version -> actual.equals(formatMarker(version, nodeName, memberNames)))) {
+      // Their markers also list the members, which only the Raft log now has.
+      if (IntStream.rangeClosed(1, DataFormat.VERSION)
+          .anyMatch(version -> actual.startsWith(formatMarker(version, nodeName) + " of ["))) {
         DurableFiles.writeString(marker, expected + "\n");
       } else if (!actual.equals(expected)) {
         throw new IOException(
@@ -64,9 +62,8 @@ final class LogDirectory {
     DurableFiles.syncFile(directory);
   }
 
-  private static String formatMarker(int version, String nodeName, List<String> memberNames) {
-    return "commit-log format %d, member %s of %s"
-        .formatted(version, nodeName, new TreeSet<>(memberNames));
+  private static String formatMarker(int version, String nodeName) {
+    return "commit-log format %d, member %s".formatted(version, nodeName);
   }
 
   static Path getArchive(Path directory) {

@@ -8,7 +8,9 @@ import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.Command;
+import io.docfed.commitlog.protocol.HeadRequest;
 import io.docfed.commitlog.protocol.LogNodeStatus;
+import io.docfed.commitlog.protocol.MemberList;
 import io.docfed.commitlog.protocol.MemberReport;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.state.Archive;
@@ -32,8 +34,11 @@ final class LogMember {
 
   static final String STALLED_REASON = "its disk has not completed a write for several seconds";
 
+  private static final String NOT_MEMBER_REASON =
+      "it is not a member of the commit log; `docfed cluster apply` adds it";
   private static final Logger LOG = LoggerFactory.getLogger(LogMember.class);
 
+  private final MemberDirectory directory;
   private final MemberDisks disks;
   private final NodeImpl node;
   private final RaftStorage storage;
@@ -55,7 +60,9 @@ final class LogMember {
       RaftStateMachine stateMachine,
       RecoveryGate gate,
       GroupCommit groupCommit,
-      MemberDisks disks) {
+      MemberDisks disks,
+      MemberDirectory directory) {
+    this.directory = directory;
     this.disks = disks;
     this.groupCommit = groupCommit;
     this.node = node;
@@ -73,6 +80,10 @@ final class LogMember {
         .addInline(Methods.READ_HEAD, call -> call.respond(createReport(call).encode()))
         .addInline(Methods.PROPOSE, this::proposeCommand)
         .addInline(Methods.QUERY, this::answerQuery)
+        .addInline(Methods.EXCHANGE_ADDRESSES, directory::answerExchange)
+        .addInline(
+            Methods.CHANGE_MEMBERS,
+            call -> Thread.startVirtualThread(() -> call.runHandler(this::changeMembers)))
         .addBlocking(Methods.PROBE, call -> answerProbe(call).encode())
         .addBlocking(
             Methods.DISK_REPORT,
@@ -92,12 +103,19 @@ final class LogMember {
     }
     boolean isLeader = findLeadership() != null;
     return new LogNodeStatus(
-        caughtUp && (isLeader || (node.getLeaderId() != null && !node.isLeader())),
+        caughtUp
+            && directory.isMember()
+            && (isLeader || (node.getLeaderId() != null && !node.isLeader())),
         isLeader,
         storage.getTerm(),
         commitNumber,
         storage.countEntries(),
-        caughtUp ? "" : recoveryProblem);
+        !caughtUp ? recoveryProblem : directory.isMember() ? "" : NOT_MEMBER_REASON);
+  }
+
+  private void changeMembers(ServerCall call) {
+    getLeadership();
+    new MemberChanger(node, directory).changeMembers(call);
   }
 
   void setRecoveryProblem(String problem) {
@@ -142,13 +160,39 @@ final class LogMember {
   }
 
   private ProbeAnswer answerProbe(ServerCall call) {
-    LogPosition position = LogPosition.read(new ByteReader(call.getPayload()));
-    return new ProbeAnswer(createProbe(), readHistory(), hasDivergedFrom(position));
+    ByteReader input = new ByteReader(call.getPayload());
+    LogPosition position = LogPosition.read(input);
+    raiseTerm(input.readVarLong());
+    MemberHistory history = readHistory();
+    return new ProbeAnswer(readState(history), history, hasDivergedFrom(position));
+  }
+
+  RecoveryProtocol.Answer readState(MemberHistory history) {
+    RaftStateMachine.Leadership leadership = findLeadership();
+    long appliedIndex = node.getLastAppliedLogIndex();
+    RecoveryGate.Probe probe = createProbe();
+    // Read last, so that it is no older than the log's end.
+    MemberDirectory.Version members = directory.getVersion();
+    RecoveryProtocol.Leadership role = RecoveryProtocol.Leadership.NONE;
+    if (leadership != null && leadership.term() == storage.getTerm()) {
+      boolean isSettled =
+          !members.membership().isChanging() && members.entry().getId().getIndex() <= appliedIndex;
+      role = isSettled ? RecoveryProtocol.Leadership.SETTLED : RecoveryProtocol.Leadership.LEADING;
+    }
+    return new RecoveryProtocol.Answer(probe, members.membership(), role, history.hasJoined());
+  }
+
+  private void raiseTerm(long term) {
+    if (term > storage.getTerm()) {
+      RaftInternals.raiseTerm(node, term);
+    }
   }
 
   /** Returns whether the log holds, or has held, all that the others had when this node started. */
   boolean checkCaughtUp() {
     if (!caughtUp) {
+      // Another member may later rely on this term, also after this one has restarted.
+      raiseTerm(gate.getEffectiveTerm(0));
       caughtUp = gate.isCaughtUp(createProbe().logEnd());
     }
     return caughtUp;
@@ -156,6 +200,10 @@ final class LogMember {
 
   /** Applies the {@link ElectionBackoff}. One thread calls this periodically. */
   void adjustElectionTimeout() {
+    // The fences of a recovery raise the term without a failed election.
+    if (!gate.isOpen()) {
+      return;
+    }
     boolean hasLeader = node.getLeaderId() != null;
     int timeoutMillis =
         backoff.observeTerm(
@@ -174,14 +222,21 @@ final class LogMember {
           ErrorCode.COMMIT_LOG_UNAVAILABLE,
           "member %s is recovering in term %d".formatted(node.getServerId(), storage.getTerm()));
     }
+    HeadRequest request = HeadRequest.decode(call.getPayload());
+    // Read before the term, so that a deposed leader never reports its successor's membership.
+    MemberDirectory.Version version = directory.getVersion();
+    MemberList members =
+        version.fingerprint() == request.membershipFingerprint()
+            ? null
+            : directory.getPeers().createList(version.membership());
     RaftStateMachine.Leadership leadership = stateMachine.getLeadership();
     Archive archive = stateMachine.getArchive();
     long term = gate.getEffectiveTerm(storage.getTerm());
-    if (leadership == null || leadership.term() != term) {
-      return new MemberReport(term, null);
-    }
-    LogPosition known = LogPosition.read(new ByteReader(call.getPayload()));
-    return new MemberReport(term, ArchiveAnswers.computeHeadUpdate(archive, known));
+    boolean isLeader = leadership != null && leadership.term() == term;
+    return new MemberReport(
+        term,
+        isLeader ? ArchiveAnswers.computeHeadUpdate(archive, request.position()) : null,
+        members);
   }
 
   private void proposeCommand(ServerCall call) {

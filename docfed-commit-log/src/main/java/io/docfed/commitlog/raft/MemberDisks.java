@@ -8,12 +8,8 @@ import io.docfed.commitlog.protocol.Methods;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.rpc.Peer;
 import io.docfed.rpc.ResponseListener;
-import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,9 +24,9 @@ final class MemberDisks {
   private static final long MAX_REQUIRED_FREE_BYTES = 1 << 30;
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
-  private final List<Peer> peers;
-  private final Set<Peer> pendingPeers = ConcurrentHashMap.newKeySet();
-  private final Cache<Peer, DiskReport> reports =
+  private final MemberDirectory directory;
+  private final Set<String> pendingNames = ConcurrentHashMap.newKeySet();
+  private final Cache<String, DiskReport> reports =
       CacheBuilder.newBuilder().expireAfterWrite(REPORT_TIMEOUT).build();
 
   /** The estimated bytes by import id and shard name. */
@@ -39,8 +35,8 @@ final class MemberDisks {
 
   private volatile LongSupplier freeBytesSupplier;
 
-  MemberDisks(Collection<Peer> peers, LongSupplier freeBytesSupplier) {
-    this.peers = List.copyOf(peers);
+  MemberDisks(MemberDirectory directory, LongSupplier freeBytesSupplier) {
+    this.directory = directory;
     this.freeBytesSupplier = freeBytesSupplier;
   }
 
@@ -64,7 +60,7 @@ final class MemberDisks {
   /** Returns whether every other member has recently reported that it has applied the entry. */
   boolean haveAllApplied(long index) {
     requestReports();
-    return peers.stream()
+    return directory.listOtherMembers().stream()
         .map(reports::getIfPresent)
         .allMatch(report -> report != null && report.appliedIndex() >= index);
   }
@@ -98,26 +94,28 @@ final class MemberDisks {
   }
 
   private void requestReports() {
-    for (Peer peer : peers) {
-      if (pendingPeers.add(peer)) {
-        peer.send(
-            TrafficClass.INTERACTIVE,
-            Methods.DISK_REPORT,
-            new byte[0],
-            Deadline.after(REPORT_TIMEOUT),
-            new ResponseListener() {
-              @Override
-              public void onResponse(byte[] payload) {
-                reports.put(peer, DiskReport.decode(payload));
-                pendingPeers.remove(peer);
-              }
+    for (String name : directory.listOtherMembers()) {
+      if (pendingNames.add(name)) {
+        directory
+            .getPeers()
+            .send(
+                name,
+                Methods.DISK_REPORT,
+                new byte[0],
+                Deadline.after(REPORT_TIMEOUT),
+                new ResponseListener() {
+                  @Override
+                  public void onResponse(byte[] payload) {
+                    reports.put(name, DiskReport.decode(payload));
+                    pendingNames.remove(name);
+                  }
 
-              @Override
-              public void onFailure(DocfedException failure) {
-                reports.invalidate(peer);
-                pendingPeers.remove(peer);
-              }
-            });
+                  @Override
+                  public void onFailure(DocfedException failure) {
+                    reports.invalidate(name);
+                    pendingNames.remove(name);
+                  }
+                });
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.docfed.commitlog.raft;
 
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.protocol.Membership;
 import io.docfed.commitlog.state.LogIdentity;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
@@ -10,29 +11,34 @@ import io.docfed.model.io.ByteWriter;
  *
  * @param hasDiverged whether the member has passed the asker's position, and does not contain it
  */
-record ProbeAnswer(RecoveryGate.Probe probe, MemberHistory history, boolean hasDiverged) {
+record ProbeAnswer(RecoveryProtocol.Answer state, MemberHistory history, boolean hasDiverged) {
   byte[] encode() {
     ByteWriter output = new ByteWriter();
-    output.writeByteArray(probe.encode());
+    output.writeByteArray(state.probe().encode());
+    state.membership().write(output);
+    output.writeByte(state.leadership().ordinal());
     history.identity().write(output);
     history.position().write(output);
     output.writeBoolean(history.hasRaftEntries());
-    output.writeBoolean(hasDiverged);
     history.raftLog().write(output);
+    output.writeBoolean(hasDiverged);
     return output.toByteArray();
   }
 
   static ProbeAnswer decode(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);
     RecoveryGate.Probe probe = RecoveryGate.Probe.decode(input.readByteArray());
-    LogIdentity identity = LogIdentity.read(input);
-    LogPosition position = LogPosition.read(input);
-    boolean hasRaftEntries = input.readBoolean();
-    boolean hasDiverged = input.readBoolean();
-    // A member that has not been upgraded yet sends no summary.
-    RaftLogSummary raftLog =
-        input.getRemaining() > 0 ? RaftLogSummary.read(input) : RaftLogSummary.UNKNOWN;
+    Membership membership = Membership.read(input);
+    RecoveryProtocol.Leadership leadership = RecoveryProtocol.Leadership.values()[input.readByte()];
+    MemberHistory history =
+        new MemberHistory(
+            LogIdentity.read(input),
+            LogPosition.read(input),
+            input.readBoolean(),
+            RaftLogSummary.read(input));
     return new ProbeAnswer(
-        probe, new MemberHistory(identity, position, hasRaftEntries, raftLog), hasDiverged);
+        new RecoveryProtocol.Answer(probe, membership, leadership, history.hasJoined()),
+        history,
+        input.readBoolean());
   }
 }

@@ -22,7 +22,6 @@ import java.util.stream.Stream;
  * @param appliedIndex the last entry in the archive, read before logEnd
  */
 record RaftLogSummary(long firstCommandHash, long appliedIndex, LogEnd logEnd) {
-  static final RaftLogSummary UNKNOWN = new RaftLogSummary(0, 0, LogEnd.EMPTY);
 
   /** Successive leaders of one new log may each propose an id, so all of these count as equal. */
   private static final long ID_COMMAND_HASH = 2;

@@ -1,11 +1,10 @@
 package io.docfed.commitlog.raft;
 
-import static java.util.Objects.requireNonNull;
-
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
-import com.alipay.sofa.jraft.rpc.RaftServerService;
 import com.alipay.sofa.jraft.rpc.RpcContext;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -17,10 +16,10 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
-import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.docfed.commitlog.protocol.LogNodeStatus;
+import io.docfed.commitlog.protocol.Membership;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -30,11 +29,13 @@ import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import io.docfed.rpc.TrafficClass;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +50,8 @@ final class RaftNetwork {
    */
   private static final long MIN_CALL_TIMEOUT_MILLIS = 5000;
 
-  private final Map<String, Peer> peers;
+  private final Function<String, Peer> peerProvider;
+  private final Supplier<Membership> membershipSupplier;
   private final RecoveryGate gate;
   private final DiskMonitor monitor;
   private final ElectionHold electionHold;
@@ -62,19 +64,10 @@ final class RaftNetwork {
   /** The Raft index of the snapshot that was verified, and has not been sent since. */
   private volatile long verifiedSnapshotIndex;
 
-  @VisibleForTesting
-  RaftNetwork(Map<String, Peer> peers, RecoveryGate gate) {
-    this(
-        peers,
-        gate,
-        new DiskMonitor(System::nanoTime),
-        new ElectionHold(System::nanoTime),
-        _ -> true);
-  }
-
   /** The verifier returns whether the snapshot that ends at a Raft index is intact. */
   RaftNetwork(
-      Map<String, Peer> peers,
+      Function<String, Peer> peerProvider,
+      Supplier<Membership> membershipSupplier,
       RecoveryGate gate,
       DiskMonitor monitor,
       ElectionHold electionHold,
@@ -82,7 +75,8 @@ final class RaftNetwork {
     this.electionHold = electionHold;
     this.monitor = monitor;
     this.snapshotVerifier = snapshotVerifier;
-    this.peers = peers;
+    this.peerProvider = peerProvider;
+    this.membershipSupplier = membershipSupplier;
     this.gate = gate;
   }
 
@@ -117,7 +111,8 @@ final class RaftNetwork {
   /** The candidate waits for a majority's answers, each of which may follow slow saves. */
   private void sendVoteRequest(
       String memberName, RequestVoteRequest request, InvokeCallback callback) {
-    electionHold.beginVoteRequest(request.getTerm(), (peers.size() + 1) / 2);
+    electionHold.beginVoteRequest(
+        request.getTerm(), membershipSupplier.get().listNames().size() / 2);
     InvokeCallback recordingCallback =
         new InvokeCallback() {
           @Override
@@ -155,7 +150,7 @@ final class RaftNetwork {
     try {
       var _ =
           LogNodeStatus.fetch(
-              requireNonNull(peers.get(memberName)), Deadline.afterMillis(MIN_CALL_TIMEOUT_MILLIS));
+              peerProvider.apply(memberName), Deadline.afterMillis(MIN_CALL_TIMEOUT_MILLIS));
       return true;
     } catch (DocfedException e) {
       return !(e instanceof PeerUnavailableException);
@@ -164,6 +159,13 @@ final class RaftNetwork {
 
   private void sendMessage(
       String memberName, Message request, InvokeCallback callback, long timeoutMillis) {
+    Peer peer;
+    try {
+      peer = peerProvider.apply(memberName);
+    } catch (PeerUnavailableException e) {
+      runCallback(callback, null, new RemotingException(e.getMessage()));
+      return;
+    }
     RaftMethod method = RaftMethod.getForRequest(request);
     if (method == RaftMethod.INSTALL_SNAPSHOT && pendingInstallCount.getAndIncrement() == 0) {
       hasServedSnapshotFile = false;
@@ -186,13 +188,12 @@ final class RaftNetwork {
             runCallback(callback, null, new RemotingException(failure.getMessage()));
           }
         };
-    requireNonNull(peers.get(memberName), memberName)
-        .send(
-            method == RaftMethod.GET_FILE ? TrafficClass.BULK : TrafficClass.INTERACTIVE,
-            method.getNumber(),
-            request.toByteArray(),
-            Deadline.afterMillis(Math.max(timeoutMillis, MIN_CALL_TIMEOUT_MILLIS)),
-            listener);
+    peer.send(
+        method == RaftMethod.GET_FILE ? TrafficClass.BULK : TrafficClass.INTERACTIVE,
+        method.getNumber(),
+        request.toByteArray(),
+        Deadline.afterMillis(Math.max(timeoutMillis, MIN_CALL_TIMEOUT_MILLIS)),
+        listener);
   }
 
   private void recordCompletion(RaftMethod method) {
@@ -211,7 +212,7 @@ final class RaftNetwork {
     }
   }
 
-  void addRoutes(Routes routes, RaftServerService node, SnapshotCopyMonitor copyMonitor) {
+  void addRoutes(Routes routes, NodeImpl node, SnapshotCopyMonitor copyMonitor) {
     for (RaftMethod method : RaftMethod.values()) {
       Routes.Handler handler = call -> serveRequest(node, copyMonitor, method, call);
       // Appends must keep their order, and do not wait for the disk in the handler.
@@ -224,7 +225,7 @@ final class RaftNetwork {
   }
 
   private void serveRequest(
-      RaftServerService node, SnapshotCopyMonitor copyMonitor, RaftMethod method, ServerCall call)
+      NodeImpl node, SnapshotCopyMonitor copyMonitor, RaftMethod method, ServerCall call)
       throws InvalidProtocolBufferException {
     if (monitor.shouldWithdraw()) {
       throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, LogMember.STALLED_REASON);
@@ -264,7 +265,7 @@ final class RaftNetwork {
           case RequestVoteRequest request when !permitsVote(request) -> createVoteRefusal();
           case RequestVoteRequest request ->
               request.getPreVote()
-                  ? node.handlePreVoteRequest(request)
+                  ? answerPreVote(node, request)
                   : node.handleRequestVoteRequest(request);
           case Message request -> {
             hasServedSnapshotFile = true;
@@ -275,6 +276,22 @@ final class RaftNetwork {
     if (response != null) {
       context.sendResponse(response);
     }
+  }
+
+  /**
+   * Takes the candidate's term first, which bounds the terms of all votes for {@link
+   * RecoveryProtocol}. JRaft refuses a candidate whose addition this member's log lacks, although
+   * only that candidate may be able to win.
+   */
+  private Message answerPreVote(NodeImpl node, RequestVoteRequest request) {
+    RaftInternals.raiseTerm(node, request.getTerm() - 1);
+    Set<String> names = membershipSupplier.get().listNames();
+    return node.handlePreVoteRequest(
+        names.contains(PeerId.parsePeer(request.getServerId()).getIp())
+            ? request
+            : request.toBuilder()
+                .setServerId(MemberOptions.createPeerId(names.iterator().next()).toString())
+                .build());
   }
 
   private void checkLeader(long term) {

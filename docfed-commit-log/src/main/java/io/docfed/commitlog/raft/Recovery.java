@@ -1,25 +1,28 @@
 package io.docfed.commitlog.raft;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
-import io.docfed.model.io.Codecs;
+import io.docfed.model.io.ByteWriter;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.TrafficClass;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,18 +36,23 @@ final class Recovery implements Runnable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final int ATTEMPTS_PER_WARNING = 200;
 
-  private final Map<String, Peer> peers;
+  private final MemberDirectory directory;
+  private final RecoveryProtocol protocol;
   private final RecoveryGate gate;
   private final LogMember member;
   private final Consumer<Set<String>> foreignListener;
 
+  /** The count of voters in the newest membership that a round has found. */
+  private int voterCount;
+
   /** The listener gets the names of a majority whose history differs from this member's. */
   Recovery(
-      Map<String, Peer> peers,
+      MemberDirectory directory,
       RecoveryGate gate,
       LogMember member,
       Consumer<Set<String>> foreignListener) {
-    this.peers = peers;
+    this.directory = directory;
+    protocol = new RecoveryProtocol(directory.getOwnName(), gate);
     this.gate = gate;
     this.member = member;
     this.foreignListener = foreignListener;
@@ -53,8 +61,7 @@ final class Recovery implements Runnable {
   /** Returns when the member has caught up, or when the thread is interrupted. */
   @Override
   public void run() {
-    Map<String, ProbeAnswer> answers = new TreeMap<>();
-    MemberHistory own = null;
+
     for (int attempt = 1; !Thread.currentThread().isInterrupted(); attempt++) {
       String problem;
       try {
@@ -62,17 +69,7 @@ final class Recovery implements Runnable {
           LOG.info("Caught up with the other members");
           return;
         }
-        // Read before the answers, so that they cannot predate this member's id.
-        own = own == null ? member.readHistory() : own;
-        problem = collectAnswers(own, answers);
-        if (problem.isEmpty()) {
-          problem = compareHistories(own, answers);
-          if (problem.isEmpty()) {
-            gate.acceptProbes(answers.values().stream().map(ProbeAnswer::probe).toList());
-          }
-          answers.clear();
-          own = null;
-        }
+        problem = runRound();
       } catch (DocfedException | UncheckedIOException e) {
         problem = String.valueOf(e.getMessage());
       }
@@ -84,25 +81,64 @@ final class Recovery implements Runnable {
     }
   }
 
-  /** Adds the missing answers. Returns why one is still missing, or an empty string. */
-  private String collectAnswers(MemberHistory own, Map<String, ProbeAnswer> answers) {
-    byte[] request = Codecs.encode(own.position()::write);
-    try {
-      peers.forEach(
-          (name, peer) ->
-              answers.computeIfAbsent(
-                  name,
-                  _ ->
-                      ProbeAnswer.decode(
-                          peer.call(
-                              TrafficClass.INTERACTIVE,
-                              Methods.PROBE,
-                              request,
-                              Deadline.after(PROBE_TIMEOUT)))));
-      return "";
-    } catch (DocfedException e) {
-      return "it needs an answer from every other member: " + e.getMessage();
+  /** Returns why the answers did not count, or an empty string. */
+  private String runRound() {
+    directory.exchangeAddresses(directory.listOtherKnownNodes());
+    // Read before the answers, so that they cannot predate this member's id.
+    MemberHistory history = member.readHistory();
+    RecoveryProtocol.Answer own = member.readState(history);
+    Map<String, String> failures = new HashMap<>();
+    Map<String, ProbeAnswer> answers = collectAnswers(history.position(), failures);
+    Map<String, RecoveryProtocol.Answer> states = Maps.transformValues(answers, ProbeAnswer::state);
+    Set<String> missingNames = protocol.listMissingMembers(own, states);
+    if (!missingNames.isEmpty()) {
+      return missingNames.stream()
+          .map(name -> failures.getOrDefault(name, describeUnusableAnswer(name, states.get(name))))
+          .collect(Collectors.joining("; ", "it needs an answer from more members: ", ""));
     }
+    voterCount = RecoveryProtocol.selectMembership(own, states).voters().size();
+    String problem = compareHistories(history, answers);
+    if (problem.isEmpty()) {
+      protocol.acceptRound(own, states);
+    }
+    return problem;
+  }
+
+  private static String describeUnusableAnswer(
+      String name, RecoveryProtocol.@Nullable Answer answer) {
+    return answer == null
+        ? "the address of " + name + " is unknown"
+        : name + " has no data yet, and expects the members " + answer.membership().voters();
+  }
+
+  /**
+   * Asks all known nodes in parallel, and puts the reason for each missing answer into failures.
+   */
+  private Map<String, ProbeAnswer> collectAnswers(
+      LogPosition position, Map<String, String> failures) {
+    ByteWriter request = new ByteWriter();
+    position.write(request);
+    request.writeVarLong(protocol.getFenceTerm());
+    // Saving the term can take as long as in an election.
+    Deadline deadline =
+        Deadline.after(protocol.getFenceTerm() == 0 ? PROBE_TIMEOUT : ElectionHold.MAX_WAIT);
+    Map<String, CompletableFuture<byte[]>> responses =
+        Maps.toMap(
+            directory.listOtherKnownNodes(),
+            name ->
+                directory
+                    .getPeers()
+                    .startCall(name, Methods.PROBE, request.toByteArray(), deadline));
+    Map<String, ProbeAnswer> answers = new TreeMap<>();
+    responses.forEach(
+        (name, response) -> {
+          try {
+            answers.put(name, ProbeAnswer.decode(Deadline.createUnlimited().await(response)));
+          } catch (DocfedException e) {
+            failures.put(name, e.getMessage());
+          }
+        });
+    return answers;
   }
 
   /** Returns why the members do not hold one history, or an empty string. */
@@ -141,7 +177,7 @@ final class Recovery implements Runnable {
 
   /** Compares entries only while the closed gate keeps this member's Raft log unchanged. */
   private boolean hasConflictingEntry(MemberHistory own, String otherName, MemberHistory other) {
-    Peer peer = requireNonNull(peers.get(otherName));
+    Peer peer = directory.getPeers().getPeer(otherName);
     return !gate.isOpen()
         && own.lacksCommonIdentifier(other)
         && own.raftLog()
@@ -188,6 +224,6 @@ final class Recovery implements Runnable {
   }
 
   private boolean isMajority(Collection<?> members) {
-    return members.size() > (peers.size() + 1) / 2;
+    return members.size() > voterCount / 2;
   }
 }

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a restarted member from acting on a disk that may be old or empty. Thread-safe.
  *
  * <p>Raft assumes that a member persists its votes and the entries that it acknowledged. A
- * restarted member cannot know that it does, so it first asks all other members for their term and
- * log end, and until then takes no part. Whatever it promised before the restart, it promised to
- * one of them, so their maximum bounds what it may have lost. From then on it:
+ * restarted member cannot know that it does, so it first asks the other members for their term and
+ * log end, and until then takes no part. {@link RecoveryProtocol} decides when their maximum bounds
+ * what it may have lost. From then on it:
  *
  * <ul>
  *   <li>neither votes nor starts an election in a term up to that maximum, and accepts no leader of
@@ -59,8 +59,8 @@ public final class RecoveryGate {
   }
 
   /**
-   * Takes one answer from each other member, all requested after this member started. Later answers
-   * replace the log end, which may have been an uncommitted entry that no longer exists anywhere.
+   * Takes sufficient answers, all requested after this member started. Later answers replace the
+   * log end, which may have been an uncommitted entry that no longer exists anywhere.
    */
   public synchronized void acceptProbes(Collection<Probe> probes) {
     long term = probes.stream().mapToLong(Probe::term).max().orElse(0);
@@ -87,7 +87,7 @@ public final class RecoveryGate {
     return successor;
   }
 
-  /** Returns whether all other members have answered. */
+  /** Returns whether enough members have answered. */
   public boolean isOpen() {
     return floor != null;
   }

@@ -4,16 +4,15 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.google.common.collect.Sets;
+import io.docfed.commitlog.client.MemberPeers;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.state.DeletedChunks;
 import io.docfed.model.Deadline;
-import io.docfed.rpc.Peer;
 import io.docfed.rpc.TrafficClass;
 import io.docfed.storage.RocksKeyValueStore;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -47,7 +46,7 @@ final class SpaceReclaimer implements Runnable {
   private final RaftStateMachine stateMachine;
   private final MemberDisks disks;
   private final LogMember member;
-  private final Map<String, Peer> peers;
+  private final MemberPeers peers;
 
   /** The chunks that are no longer in the archive's files. */
   private Set<DeletedChunks> compactedChunks = Set.of();
@@ -67,7 +66,7 @@ final class SpaceReclaimer implements Runnable {
       RaftStateMachine stateMachine,
       MemberDisks disks,
       LogMember member,
-      Map<String, Peer> peers) {
+      MemberPeers peers) {
     this.node = node;
     this.store = store;
     this.stateMachine = stateMachine;
@@ -133,11 +132,15 @@ final class SpaceReclaimer implements Runnable {
       return;
     }
     PeerId leaderId = node.getLeaderId();
-    Peer leader = leaderId == null ? null : peers.get(leaderId.getIp());
-    if (leader != null) {
+    if (leaderId != null) {
       var _ =
-          leader.call(
-              TrafficClass.INTERACTIVE, Methods.PROPOSE, command, Deadline.after(MEMBER_TIMEOUT));
+          peers
+              .getPeer(leaderId.getIp())
+              .call(
+                  TrafficClass.INTERACTIVE,
+                  Methods.PROPOSE,
+                  command,
+                  Deadline.after(MEMBER_TIMEOUT));
     }
   }
 

@@ -17,7 +17,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,8 @@ class DurabilityTest {
   @Test
   void appendSyncsBeforeItReturns() {
     MemberOptions options =
-        new MemberOptions(List.of("log-0"), root, new RaftNetwork(Map.of(), new RecoveryGate()));
+        new MemberOptions(
+            List.of("log-0"), root, TestNetworks.createUnconnected(new ElectionHold(() -> 0)));
     RaftStorage factory =
         new RaftStorage(
             failure -> {

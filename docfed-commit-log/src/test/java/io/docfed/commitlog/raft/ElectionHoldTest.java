@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ElectionHoldTest {
@@ -63,8 +62,7 @@ class ElectionHoldTest {
 
   @Test
   void leaderEndsItsOwnHoldWithItsFirstMessage() {
-    RaftNetwork network =
-        new RaftNetwork(Map.of(), new RecoveryGate(), new DiskMonitor(() -> 0), hold, _ -> true);
+    RaftNetwork network = TestNetworks.createUnconnected(hold);
     AppendEntriesRequest heartbeat = AppendEntriesRequest.newBuilder().setTerm(2).buildPartial();
     saveVote(2, 100);
 

@@ -223,7 +223,10 @@ class LogIntegrityTest {
 
     assertThat(longer.contradicts(withId, /* otherHasId= */ true)).isTrue();
     assertThat(longer.contradicts(withId, /* otherHasId= */ false)).isFalse();
-    assertThat(longer.contradicts(RaftLogSummary.UNKNOWN, /* otherHasId= */ true)).isFalse();
+    assertThat(
+            longer.contradicts(
+                new RaftLogSummary(0, 0, RecoveryGate.LogEnd.EMPTY), /* otherHasId= */ true))
+        .isFalse();
   }
 
   @Test

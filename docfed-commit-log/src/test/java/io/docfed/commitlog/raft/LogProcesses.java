@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 
 /** Three log nodes as child processes, which can be paused and killed. */
 final class LogProcesses implements AutoCloseable {
-  final Topology topology = TestLogCluster.createTopology();
+  final Topology topology = TestLogCluster.createTopology(TestLogCluster.MEMBER_COUNT);
   private final Transport transport = new Transport(TestLogCluster.CREDENTIALS, 1);
   private final List<Peer> peers = topology.nodes().stream().map(transport::connect).toList();
   private final Process[] processes = new Process[TestLogCluster.MEMBER_COUNT];

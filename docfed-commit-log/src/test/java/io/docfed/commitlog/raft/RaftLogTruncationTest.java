@@ -11,7 +11,6 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,7 +18,8 @@ class RaftLogTruncationTest {
   @Test
   void skipsATruncationThatWouldRewriteMoreThanItFrees(@TempDir Path root) {
     MemberOptions options =
-        new MemberOptions(List.of("log-0"), root, new RaftNetwork(Map.of(), new RecoveryGate()));
+        new MemberOptions(
+            List.of("log-0"), root, TestNetworks.createUnconnected(new ElectionHold(() -> 0)));
     RaftStorage factory = new RaftStorage(_ -> {});
     LogStorage storage = factory.createLogStorage(options.getLogUri(), options.getRaftOptions());
     LogStorageOptions storageOptions = new LogStorageOptions();

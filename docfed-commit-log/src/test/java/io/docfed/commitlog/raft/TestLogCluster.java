@@ -7,6 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.TestAmendments;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.client.LogMembers;
 import io.docfed.model.Deadline;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.DefinitionBinding;
@@ -27,26 +28,32 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Three log nodes in this process, on real sockets and directories. */
+/** Log nodes in this process, on real sockets and directories. The first three are the members. */
 final class TestLogCluster implements AutoCloseable {
   static final Credentials CREDENTIALS = Credentials.ofSecret("the-secret-of-this-test");
   static final int MEMBER_COUNT = 3;
+  private static final int NODE_COUNT = 6;
 
   final Topology topology;
   private final Path root;
   private final long snapshotIntervalBytes;
-  private final CommitLogNode[] nodes = new CommitLogNode[MEMBER_COUNT];
+  private final CommitLogNode[] nodes = new CommitLogNode[NODE_COUNT];
+  private final Topology allNodes = createTopology(NODE_COUNT);
   private final Transport transport = new Transport(CREDENTIALS, 1);
 
   TestLogCluster(Path root, long snapshotIntervalBytes) {
     this.root = root;
     this.snapshotIntervalBytes = snapshotIntervalBytes;
-    topology = createTopology();
+    topology = selectNodes(0, 1, 2);
   }
 
-  static Topology createTopology() {
+  Topology selectNodes(int... indexes) {
+    return new Topology(IntStream.of(indexes).mapToObj(allNodes.nodes()::get).toList());
+  }
+
+  static Topology createTopology(int nodeCount) {
     List<Topology.Node> members = new ArrayList<>();
-    for (int index = 0; index < MEMBER_COUNT; index++) {
+    for (int index = 0; index < nodeCount; index++) {
       members.add(
           new Topology.Node(
               "log-" + index,
@@ -78,6 +85,10 @@ final class TestLogCluster implements AutoCloseable {
         transport.bindTo(DefinitionBinding.of(definitionVersion)));
   }
 
+  LogMembers connectToMembers() {
+    return LogMembers.connect(topology, transport);
+  }
+
   void writeBackup(Path file) throws IOException {
     CommitLogBackup.write(TestAmendments.FEDERATION, topology, transport, file);
   }
@@ -91,9 +102,18 @@ final class TestLogCluster implements AutoCloseable {
   }
 
   void startNode(int index, RecoveryGate gate) throws IOException {
+    startNode(index, gate, topology);
+  }
+
+  /** Starts a node with its own cluster file. */
+  void startNode(int index, Topology clusterFile) throws IOException {
+    startNode(index, new RecoveryGate(), clusterFile);
+  }
+
+  private void startNode(int index, RecoveryGate gate, Topology clusterFile) throws IOException {
     nodes[index] =
         new CommitLogNode(
-            topology,
+            clusterFile,
             "log-" + index,
             CREDENTIALS,
             getDirectory(index),
@@ -105,7 +125,7 @@ final class TestLogCluster implements AutoCloseable {
     for (int i = 0; i < MEMBER_COUNT; i++) {
       startNode(i);
     }
-    waitUntil(() -> Arrays.stream(nodes).allMatch(CommitLogNode::isReady));
+    waitUntil(() -> Arrays.stream(nodes).limit(MEMBER_COUNT).allMatch(CommitLogNode::isReady));
   }
 
   void stopNode(int index) {
@@ -121,11 +141,12 @@ final class TestLogCluster implements AutoCloseable {
   }
 
   int waitForLeader() {
-    IntFunction<Boolean> isLeader = index -> nodes[index].getStatus().leader();
+    IntFunction<Boolean> isLeader =
+        index -> nodes[index] != null && nodes[index].getStatus().leader();
     AtomicInteger leader = new AtomicInteger();
     waitUntil(
         () -> {
-          leader.set(IntStream.range(0, MEMBER_COUNT).filter(isLeader::apply).findAny().orElse(-1));
+          leader.set(IntStream.range(0, NODE_COUNT).filter(isLeader::apply).findAny().orElse(-1));
           return leader.get() >= 0;
         });
     return leader.get();

@@ -1,6 +1,7 @@
 package io.docfed.commitlog.simulation;
 
 import io.docfed.commitlog.protocol.Command;
+import io.docfed.commitlog.protocol.Membership;
 import io.docfed.commitlog.state.EntryTime;
 import io.docfed.storage.KeyValueStore;
 import io.docfed.storage.MemoryKeyValueStore;
@@ -10,8 +11,8 @@ import java.util.Random;
 
 /** What survives a member's crash. The state machine's store loses its unflushed writes. */
 final class SimulatedDisk {
-  /** A Raft entry. The command is null in the first entry of a term. */
-  record Entry(long term, EntryTime time, Command command) {}
+  /** A Raft entry, which has either a command or a membership. */
+  record Entry(long term, EntryTime time, Command command, Membership membership) {}
 
   long term;
   SimulatedMember votedFor;

@@ -8,7 +8,9 @@ import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.Command;
+import io.docfed.commitlog.protocol.HeadRequest;
 import io.docfed.commitlog.protocol.MemberReport;
+import io.docfed.commitlog.protocol.Membership;
 import io.docfed.commitlog.protocol.QuorumRead;
 import io.docfed.model.id.DocumentId;
 import java.util.HashSet;
@@ -28,6 +30,7 @@ final class SimulatedMediator extends SimulatedEnvironment.Host {
   private final Simulation simulation;
   private final SimulatedEnvironment environment;
   private final InvariantChecker checker;
+  private Membership membership;
 
   SimulatedMediator(Simulation simulation) {
     this.simulation = simulation;
@@ -37,6 +40,7 @@ final class SimulatedMediator extends SimulatedEnvironment.Host {
 
   void restart() {
     incarnation++;
+    membership = simulation.initialMembership;
     runOperations();
   }
 
@@ -60,20 +64,26 @@ final class SimulatedMediator extends SimulatedEnvironment.Host {
   private void readHead(Consumer<QuorumRead.Result> consumer) {
     long minimumNumber = checker.getLastVisibleNumber();
     boolean trustsLeader = simulation.defect == Simulation.Defect.NO_QUORUM_READ;
-    QuorumRead read = new QuorumRead(simulation.members.size());
+    boolean trustsOwnList = simulation.defect == Simulation.Defect.QUORUM_OF_CLIENT_LIST;
+    QuorumRead read = new QuorumRead(membership);
+    HeadRequest request = new HeadRequest(LogPosition.START, membership.computeFingerprint());
     AtomicBoolean done = new AtomicBoolean();
     for (SimulatedMember member : simulation.members) {
-      int index = simulation.members.indexOf(member);
       environment.<MemberReport>call(
           this,
           member,
-          reply -> member.readHead(LogPosition.START, reply),
+          reply -> member.readHead(request, reply),
           report -> {
             QuorumRead.Result result =
                 trustsLeader && report.head() != null
-                    ? new QuorumRead.Result(index, report.term(), report.head())
-                    : read.addReport(index, report);
+                    ? new QuorumRead.Result(member.name, report.term(), report.head(), membership)
+                    : read.addReport(
+                        member.name,
+                        trustsOwnList
+                            ? new MemberReport(report.term(), report.head(), null)
+                            : report);
             if (result != null && !done.getAndSet(true)) {
+              membership = result.membership();
               checker.recordRead(minimumNumber, result.head().position().number());
               consumer.accept(result);
             }
@@ -157,7 +167,7 @@ final class SimulatedMediator extends SimulatedEnvironment.Host {
   }
 
   private void propose(QuorumRead.Result result, Command command, Consumer<Decision> consumer) {
-    SimulatedMember leader = simulation.members.get(result.leaderIndex());
+    SimulatedMember leader = simulation.getMember(result.leaderName());
     AtomicBoolean done = new AtomicBoolean();
     environment.<Decision>call(
         this,

@@ -1,13 +1,16 @@
 package io.docfed.commitlog.simulation;
 
 import io.docfed.commitlog.Decision;
-import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.Command;
+import io.docfed.commitlog.protocol.HeadRequest;
 import io.docfed.commitlog.protocol.HeadUpdate;
+import io.docfed.commitlog.protocol.MemberList;
 import io.docfed.commitlog.protocol.MemberReport;
+import io.docfed.commitlog.protocol.Membership;
 import io.docfed.commitlog.raft.RecoveryGate;
 import io.docfed.commitlog.raft.RecoveryGate.LogEnd;
 import io.docfed.commitlog.raft.RecoveryGate.Probe;
+import io.docfed.commitlog.raft.RecoveryProtocol;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.ArchiveAnswers;
 import io.docfed.commitlog.state.EntryTime;
@@ -15,22 +18,28 @@ import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.model.io.ByteReader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The real state machine and recovery gate, over a textbook Raft that substitutes for JRaft, whose
- * threads cannot be scheduled. As in JRaft, a leader sends entries before its own disk has them.
+ * threads cannot be scheduled. As in JRaft, a leader sends entries before its own disk has them, an
+ * election begins with a pre-vote, and the members change through a joint configuration.
  */
 final class SimulatedMember extends SimulatedEnvironment.Host {
   private record Vote(long term, boolean granted) {}
 
   private record Append(long term, boolean accepted, int index) {}
 
+  final String name;
   SimulatedDisk disk = new SimulatedDisk();
   boolean caughtUp;
   private final Simulation simulation;
+  private final Membership configuredMembership;
   private final SimulatedEnvironment environment;
   private final Map<SimulatedMember, Integer> nextIndexes = new HashMap<>();
   private final Map<SimulatedMember, Integer> matchIndexes = new HashMap<>();
@@ -38,6 +47,7 @@ final class SimulatedMember extends SimulatedEnvironment.Host {
   private List<SimulatedDisk.Entry> log;
   private LogStateMachine stateMachine;
   private RecoveryGate gate;
+  private RecoveryProtocol recovery;
   private int appliedIndex;
   private long lastContact;
   private boolean elected;
@@ -45,7 +55,9 @@ final class SimulatedMember extends SimulatedEnvironment.Host {
   /** The log's clock minus this host's, or null until the leader has applied its first entry. */
   private Long logClockOffset;
 
-  SimulatedMember(Simulation simulation) {
+  SimulatedMember(Simulation simulation, String name, Membership configuredMembership) {
+    this.name = name;
+    this.configuredMembership = configuredMembership;
     this.simulation = simulation;
     environment = simulation.environment;
   }
@@ -56,13 +68,14 @@ final class SimulatedMember extends SimulatedEnvironment.Host {
     log = new ArrayList<>(disk.log);
     stateMachine = new LogStateMachine(disk.openStore(environment.random));
     gate = new RecoveryGate();
+    recovery = new RecoveryProtocol(name, gate);
     appliedIndex = 0;
     caughtUp = false;
     stepDown();
     if (simulation.defect == Simulation.Defect.NO_RECOVERY_GATE) {
       gate.acceptProbes(List.of());
     }
-    recover(new HashMap<>());
+    recover();
     checkElectionTimeout();
     sendHeartbeats();
   }
@@ -75,10 +88,37 @@ final class SimulatedMember extends SimulatedEnvironment.Host {
     return logClockOffset != null;
   }
 
-  void readHead(LogPosition known, Consumer<MemberReport> reply) {
+  void readHead(HeadRequest request, Consumer<MemberReport> reply) {
     if (gate.isOpen()) {
-      HeadUpdate head = isLeading() ? ArchiveAnswers.computeHeadUpdate(getArchive(), known) : null;
-      reply.accept(MemberReport.decode(new MemberReport(getTerm(), head).encode()));
+      HeadUpdate head =
+          isLeading() ? ArchiveAnswers.computeHeadUpdate(getArchive(), request.position()) : null;
+      boolean isKnown = request.membershipFingerprint() == getMembership().computeFingerprint();
+      MemberList members = isKnown ? null : new MemberList(getMembership(), List.of());
+      reply.accept(MemberReport.decode(new MemberReport(getTerm(), head, members).encode()));
+    }
+  }
+
+  Membership getMembership() {
+    int index = findMembershipIndex();
+    return index == 0 ? configuredMembership : log.get(index - 1).membership();
+  }
+
+  private int findMembershipIndex() {
+    int index = log.size();
+    while (index > 0 && log.get(index - 1).membership() == null) {
+      index--;
+    }
+    return index;
+  }
+
+  boolean isSettled() {
+    return isLeading() && !getMembership().isChanging() && findMembershipIndex() <= appliedIndex;
+  }
+
+  /** Unlike JRaft, does not wait for the added members to catch up. */
+  void changeMembers(Set<String> voters) {
+    if (isSettled()) {
+      appendEntry(null, null, new Membership(voters, getMembership().voters()));
     }
   }
 
@@ -88,7 +128,8 @@ final class SimulatedMember extends SimulatedEnvironment.Host {
       Command decoded = Command.read(new ByteReader(command.encode()));
       appendEntry(
           new EntryTime(logClockOffset + readClock(), wallMillis, getArchive().getLastCommit(null)),
-          decoded);
+          decoded,
+          null);
       proposals.put(log.size(), reply);
     }
   }
@@ -102,57 +143,106 @@ final class SimulatedMember extends SimulatedEnvironment.Host {
   }
 
   private List<SimulatedMember> listPeers() {
-    return simulation.members.stream().filter(member -> member != this).toList();
+    Set<String> names = getMembership().listNames();
+    return simulation.members.stream()
+        .filter(member -> member != this && names.contains(member.name))
+        .toList();
   }
 
   private static LogEnd getEnd(List<SimulatedDisk.Entry> entries) {
     return entries.isEmpty() ? LogEnd.EMPTY : new LogEnd(entries.getLast().term(), entries.size());
   }
 
-  private void recover(Map<SimulatedMember, Probe> probes) {
-    if (probes.size() == listPeers().size()) {
-      gate.acceptProbes(probes.values());
-      probes.clear();
+  private void recover() {
+    if (gate.isOpen()) {
+      observeTerm(getTerm());
     }
     caughtUp = gate.isCaughtUp(getEnd(disk.log));
-    if (!caughtUp) {
-      for (SimulatedMember peer : listPeers()) {
-        environment.<Probe>call(
+    if (caughtUp) {
+      return;
+    }
+    RecoveryProtocol.Answer own = answerProbe(0);
+    long fenceTerm = simulation.defect == Simulation.Defect.NO_FENCE ? 0 : recovery.getFenceTerm();
+    Map<String, RecoveryProtocol.Answer> answers = new HashMap<>();
+    for (SimulatedMember peer : simulation.members) {
+      if (peer != this) {
+        environment.<RecoveryProtocol.Answer>call(
             this,
             peer,
-            reply ->
-                reply.accept(
-                    new Probe(peer.getTerm(), getEnd(peer.elected ? peer.log : peer.disk.log))),
-            probe -> probes.put(peer, probe));
+            reply -> reply.accept(peer.answerProbe(fenceTerm)),
+            answer -> answers.put(peer.name, answer));
       }
-      environment.schedule(this, 50, () -> recover(probes));
     }
+    environment.schedule(
+        this,
+        50,
+        () -> {
+          recovery.acceptRound(own, answers);
+          recover();
+        });
+  }
+
+  private RecoveryProtocol.Answer answerProbe(long fenceTerm) {
+    observeTerm(fenceTerm);
+    RecoveryProtocol.Leadership leadership =
+        isSettled()
+            ? RecoveryProtocol.Leadership.SETTLED
+            : isLeading() ? RecoveryProtocol.Leadership.LEADING : RecoveryProtocol.Leadership.NONE;
+    return new RecoveryProtocol.Answer(
+        new Probe(getTerm(), getEnd(elected ? log : disk.log)),
+        getMembership(),
+        leadership,
+        !disk.log.isEmpty());
   }
 
   private void checkElectionTimeout() {
     if (!elected && (environment.now - lastContact) * clockRate >= 400) {
-      startElection();
+      startPreVote();
     }
     environment.schedule(this, 400 + environment.random.nextInt(250), this::checkElectionTimeout);
   }
 
-  private void startElection() {
-    long term = getTerm() + 1;
+  private void startPreVote() {
+    long term = disk.term + 1;
     LogEnd end = getEnd(log);
-    if (!gate.permitsVote(term, end)) {
-      return;
+    if (gate.permitsVote(term, end) && getMembership().listNames().contains(name)) {
+      collectVotes(peer -> peer.requestPreVote(term, end), () -> startElection(term));
     }
+  }
+
+  private Vote requestPreVote(long term, LogEnd end) {
+    if (!gate.permitsVote(term, end)) {
+      return new Vote(gate.isOpen() ? gate.getEffectiveTerm(0) : 0, false);
+    }
+    observeTerm(term - 1);
+    return new Vote(disk.term, end.compareTo(getEnd(log)) >= 0);
+  }
+
+  private void startElection(long term) {
     observeTerm(term);
     disk.votedFor = this;
+    LogEnd end = getEnd(log);
+    collectVotes(peer -> peer.requestVote(this, term, end), this::becomeLeader);
+  }
+
+  private void collectVotes(Function<SimulatedMember, Vote> request, Runnable onQuorum) {
+    long term = disk.term;
+    Membership membership = getMembership();
+    Set<String> grantedNames = new HashSet<>(Set.of(name));
     for (SimulatedMember peer : listPeers()) {
       environment.<Vote>call(
           this,
           peer,
-          reply -> reply.accept(peer.requestVote(this, term, end)),
+          reply -> reply.accept(request.apply(peer)),
           vote -> {
             observeTerm(vote.term());
-            if (vote.granted() && disk.term == term && !elected) {
-              becomeLeader();
+            if (vote.granted()
+                && !membership.isQuorum(grantedNames::contains)
+                && grantedNames.add(peer.name)
+                && disk.term == term
+                && !elected
+                && membership.isQuorum(grantedNames::contains)) {
+              onQuorum.run();
             }
           });
     }
@@ -193,12 +283,12 @@ final class SimulatedMember extends SimulatedEnvironment.Host {
     simulation.checker.recordElection(disk.term);
     elected = true;
     matchIndexes.clear();
-    listPeers().forEach(peer -> nextIndexes.put(peer, log.size()));
-    appendEntry(null, null);
+    simulation.members.forEach(peer -> nextIndexes.put(peer, log.size()));
+    appendEntry(null, null, getMembership());
   }
 
-  private void appendEntry(EntryTime time, Command command) {
-    log.add(new SimulatedDisk.Entry(disk.term, time, command));
+  private void appendEntry(EntryTime time, Command command, Membership membership) {
+    log.add(new SimulatedDisk.Entry(disk.term, time, command, membership));
     listPeers().forEach(this::sendEntries);
     environment.schedule(
         this,
@@ -271,11 +361,30 @@ final class SimulatedMember extends SimulatedEnvironment.Host {
   }
 
   private void advanceCommit() {
-    List<Integer> indexes = new ArrayList<>(List.of(disk.log.size()));
-    listPeers().forEach(peer -> indexes.add(matchIndexes.getOrDefault(peer, 0)));
-    int majorityIndex = indexes.stream().sorted().toList().get(1);
-    if (elected && majorityIndex > 0 && log.get(majorityIndex - 1).term() == disk.term) {
-      applyEntries(majorityIndex);
+    if (!elected) {
+      return;
+    }
+    Map<String, Integer> indexes = new HashMap<>(Map.of(name, disk.log.size()));
+    matchIndexes.forEach((peer, index) -> indexes.put(peer.name, index));
+    Membership membership = getMembership();
+    int quorumIndex =
+        indexes.values().stream()
+            .filter(index -> membership.isQuorum(voter -> indexes.getOrDefault(voter, 0) >= index))
+            .reduce(0, Math::max);
+    if (quorumIndex > 0 && log.get(quorumIndex - 1).term() == disk.term) {
+      applyEntries(quorumIndex);
+      if (findMembershipIndex() <= appliedIndex) {
+        continueMemberChange(membership);
+      }
+    }
+  }
+
+  private void continueMemberChange(Membership committed) {
+    if (committed.isChanging()) {
+      simulation.memberChangeCount++;
+      appendEntry(null, null, Membership.of(committed.voters()));
+    } else if (!committed.voters().contains(name)) {
+      stepDown();
     }
   }
 
@@ -284,7 +393,7 @@ final class SimulatedMember extends SimulatedEnvironment.Host {
       SimulatedDisk.Entry entry = log.get(appliedIndex++);
       simulation.checker.recordEntry(appliedIndex, entry);
       if (entry.command() == null) {
-        if (elected && entry.term() == disk.term) {
+        if (elected && entry.term() == disk.term && !isLeading()) {
           logClockOffset = getArchive().getState().getLogMillis() - readClock();
         }
       } else if (appliedIndex > getArchive().getState().getAppliedIndex()) {

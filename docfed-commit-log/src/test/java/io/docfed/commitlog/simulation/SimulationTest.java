@@ -19,24 +19,30 @@ class SimulationTest {
         LongStream.range(0, SEED_COUNT)
             .parallel()
             .mapToObj(seed -> runSeed(seed, Simulation.Defect.NONE))
-            .filter(checker -> checker.getHorizon() > 0 && checker.getLastVisibleNumber() > 100)
+            .filter(
+                run ->
+                    run.checker.getHorizon() > 0
+                        && run.checker.getLastVisibleNumber() > 100
+                        && run.memberChangeCount > 0)
             .count();
     assertThat(busyRunCount)
-        .as("runs with many commits and expired snapshots")
+        .as("runs with many commits, expired snapshots and changed members")
         .isGreaterThan(SEED_COUNT / 2);
   }
 
   @Test
   void seedDeterminesTheRun() {
-    assertThat(runSeed(7, Simulation.Defect.NONE).getLastPosition())
-        .isEqualTo(runSeed(7, Simulation.Defect.NONE).getLastPosition())
-        .isNotEqualTo(runSeed(8, Simulation.Defect.NONE).getLastPosition());
+    assertThat(runSeed(7, Simulation.Defect.NONE).checker.getLastPosition())
+        .isEqualTo(runSeed(7, Simulation.Defect.NONE).checker.getLastPosition())
+        .isNotEqualTo(runSeed(8, Simulation.Defect.NONE).checker.getLastPosition());
   }
 
   @ParameterizedTest
   @CsvSource({
     "NO_RECOVERY_GATE, was replaced|two leaders|stale read|diverged",
+    "NO_FENCE, was replaced|two leaders|stale read|diverged",
     "NO_QUORUM_READ, stale read",
+    "QUORUM_OF_CLIENT_LIST, stale read",
     "FRESH_EPOCH_ON_RETRY, reported as aborted"
   })
   void detectsInjectedDefect(Simulation.Defect defect, String violations) {
@@ -45,7 +51,7 @@ class SimulationTest {
   }
 
   @CanIgnoreReturnValue
-  private static InvariantChecker runSeed(long seed, Simulation.Defect defect) {
+  private static Simulation runSeed(long seed, Simulation.Defect defect) {
     try {
       return new Simulation(seed, defect).run();
     } catch (AssertionError e) {

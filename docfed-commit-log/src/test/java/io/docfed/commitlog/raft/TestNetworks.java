@@ -1,0 +1,21 @@
+package io.docfed.commitlog.raft;
+
+import io.docfed.commitlog.protocol.Membership;
+import io.docfed.rpc.PeerUnavailableException;
+
+/** Creates networks for tests that start no other member. */
+final class TestNetworks {
+  private TestNetworks() {}
+
+  static RaftNetwork createUnconnected(ElectionHold hold) {
+    return new RaftNetwork(
+        name -> {
+          throw new PeerUnavailableException(name, "its address is unknown");
+        },
+        () -> Membership.NONE,
+        new RecoveryGate(),
+        new DiskMonitor(() -> 0),
+        hold,
+        _ -> true);
+  }
+}
