@@ -43,6 +43,7 @@ final class ApplyCommand implements Callable<Integer> {
       throw new CommandException("pass --config or --to-version, not both");
     }
     ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
+    boolean changesLog = new LogMemberChange(directory).applyClusterFile(isDryRun);
     LocalLayout layout = LocalLayout.keepNodes(directory.loadWrittenConfig());
     Path file = Objects.requireNonNullElse(federationFile, directory.getFederationFile());
     try (DefinitionUpdate update = new DefinitionUpdate(directory, file)) {
@@ -54,7 +55,11 @@ final class ApplyCommand implements Callable<Integer> {
       DefinitionPlan plan = target.plan();
       long version = plan.proposed().version();
       if (plan.steps().isEmpty()) {
-        System.out.println("Nothing to change: version " + (version - 1) + " is active.");
+        System.out.println(
+            (changesLog ? "Nothing else" : "Nothing")
+                + " to change: version "
+                + (version - 1)
+                + " is active.");
       } else {
         DefinitionUpdate.printPlan(plan, System.out);
       }

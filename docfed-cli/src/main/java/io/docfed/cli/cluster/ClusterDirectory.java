@@ -7,6 +7,7 @@ import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.ConfigException;
+import io.docfed.rpc.Topology;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -191,11 +192,24 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
   String formatClusterFile(ClusterConfig previous, Federation declared, LocalLayout layout)
       throws IOException {
     Federation federation = previous.keepAddedRanges(declared);
+    return formatClusterFile(federation, layout.createNodes(federation, previous));
+  }
+
+  /** Replaces the commit-log nodes in the cluster file, whose configuration is {@code written}. */
+  void writeLogNodes(ClusterConfig written, List<NodeConfig> logNodes) throws IOException {
+    List<NodeConfig> nodes = new ArrayList<>(written.nodes());
+    nodes.removeIf(node -> node.getRole() == Topology.Role.COMMIT_LOG);
+    nodes.addAll(0, logNodes);
+    DurableFiles.writeString(getClusterFile(), formatClusterFile(written.federation(), nodes));
+  }
+
+  private String formatClusterFile(Federation federation, List<NodeConfig> nodes)
+      throws IOException {
     return Files.readString(getClusterFile())
             .replaceAll("(?m)^(shards|nodes):.*\\R?(^[ #].*\\R?)*+", "")
             .stripTrailing()
         + "\n"
-        + ClusterConfig.formatPlacement(federation, layout.createNodes(federation, previous));
+        + ClusterConfig.formatPlacement(federation, nodes);
   }
 
   public ClusterConfig loadConfig() throws IOException {

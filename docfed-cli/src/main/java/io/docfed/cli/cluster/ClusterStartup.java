@@ -76,7 +76,11 @@ public final class ClusterStartup implements AutoCloseable {
   void startLog(LocalCluster current) throws IOException, InterruptedException {
     List<NodeConfig> logNodes = current.getConfig().getNodes(Topology.Role.COMMIT_LOG);
     startProcesses(current, logNodes, false);
-    current.waitUntilReady(logNodes, new Progress("Starting"));
+    Progress progress = new Progress("Starting");
+    current.waitUntilReady(logNodes.subList(0, 1), progress);
+    // An interrupted command may have left nodes in the file that are not members yet.
+    new LogMemberChange(current.getDirectory()).applyClusterFile(false);
+    current.waitUntilReady(logNodes, progress);
   }
 
   private synchronized void startProcesses(

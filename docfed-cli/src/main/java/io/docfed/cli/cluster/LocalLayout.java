@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.commitlog.protocol.MemberChange;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaCount the copies of each source, or null for the federation file's counts
  * @param viewNodeCount the view nodes, or null to keep their number
  * @param viewReplicaCount the copies of each view shard, or null to keep their number
+ * @param logNodeCount the members of a new commit log, or null for three
  */
 public record LocalLayout(
     int port,
@@ -36,10 +38,12 @@ public record LocalLayout(
     @Nullable String mediatorHeap,
     @Nullable String sourceHeap,
     @Nullable Integer viewNodeCount,
-    @Nullable Integer viewReplicaCount) {
+    @Nullable Integer viewReplicaCount,
+    @Nullable Integer logNodeCount) {
   public static final int DEFAULT_PORT = 7400;
 
   private static final String HOST = "127.0.0.1";
+  private static final int DEFAULT_LOG_NODE_COUNT = 3;
   private static final int MAX_MEDIATORS = 20;
 
   /** The demo's two database servers listen between the commit log and the sources. */
@@ -54,7 +58,27 @@ public record LocalLayout(
   /** View nodes take their ports from the top, so that they and the sources can both grow. */
   private static final int MAX_VIEW_NODES = 40;
 
+  public LocalLayout(
+      int port,
+      @Nullable Integer mediatorCount,
+      @Nullable Integer replicaCount,
+      @Nullable String mediatorHeap,
+      @Nullable String sourceHeap,
+      @Nullable Integer viewNodeCount,
+      @Nullable Integer viewReplicaCount) {
+    this(
+        port,
+        mediatorCount,
+        replicaCount,
+        mediatorHeap,
+        sourceHeap,
+        viewNodeCount,
+        viewReplicaCount,
+        null);
+  }
+
   public LocalLayout {
+    checkLogNodeCount(logNodeCount);
     checkRange("--port", port, 65536 - PORT_COUNT);
     checkRange("--mediators", mediatorCount, MAX_MEDIATORS);
     checkRange("--replicas", replicaCount, FederationLoader.MAX_REPLICAS);
@@ -83,7 +107,55 @@ public record LocalLayout(
 
   /** Returns the first mediator's HTTP port in a cluster that this class configured. */
   private static int getPort(ClusterConfig config) {
-    return config.getNodes(Topology.Role.COMMIT_LOG).getFirst().node().port() - LOG_OFFSET;
+    NodeConfig logNode = config.getNodes(Topology.Role.COMMIT_LOG).getFirst();
+    List<NodeConfig> mediators = config.getNodes(Topology.Role.MEDIATOR);
+    // The first member may have been replaced.
+    return logNode.getName().equals("commit-log-1") || mediators.isEmpty()
+        ? logNode.node().port() - LOG_OFFSET
+        : mediators.getFirst().node().port() - MEDIATOR_OFFSET;
+  }
+
+  static void checkLogNodeCount(@Nullable Integer count) {
+    if (count != null && !MemberChange.MEMBER_COUNTS.contains(count)) {
+      throw new CommandException("--log-nodes is " + count + ", expected 3 or 5");
+    }
+  }
+
+  LocalLayout withLogNodeCount(@Nullable Integer count) {
+    return new LocalLayout(
+        port,
+        mediatorCount,
+        replicaCount,
+        mediatorHeap,
+        sourceHeap,
+        viewNodeCount,
+        viewReplicaCount,
+        count);
+  }
+
+  /** Keeps every log node of {@code previous}, and adds those that logNodeCount asks for. */
+  List<NodeConfig> createLogNodes(@Nullable ClusterConfig previous) {
+    List<NodeConfig> nodes = new ArrayList<>();
+    if (previous != null) {
+      for (NodeConfig node : previous.getNodes(Topology.Role.COMMIT_LOG)) {
+        Topology.Node address =
+            createLogNode(1, HOST, node.node().port() - getPort(previous) - LOG_OFFSET).node();
+        nodes.add(new NodeConfig(node.node().withAddressOf(address), null, null, node.heap()));
+      }
+    }
+    for (int slot = 0;
+        nodes.size() < Objects.requireNonNullElse(logNodeCount, DEFAULT_LOG_NODE_COUNT);
+        slot++) {
+      NodeConfig added = createLogNode(slot + 1, HOST, slot);
+      if (nodes.stream()
+          .noneMatch(
+              node ->
+                  node.getName().equals(added.getName())
+                      || node.getAddress().equals(added.getAddress()))) {
+        nodes.add(added);
+      }
+    }
+    return nodes;
   }
 
   /** Returns a log node. The slot counts the nodes of its role on the host, from 0. */
@@ -160,10 +232,7 @@ public record LocalLayout(
         nextSlot = Math.max(nextSlot, node.node().port() - firstSourcePort + 1);
       }
     }
-    List<NodeConfig> nodes = new ArrayList<>();
-    for (int i = 0; i < ClusterConfig.LOG_NODE_COUNT; i++) {
-      nodes.add(createLogNode(i + 1, HOST, i));
-    }
+    List<NodeConfig> nodes = createLogNodes(previous);
     for (Shard shard : federation.getShards()) {
       for (int replica = 0; replica < chooseReplicaCount(shard, previous); replica++) {
         NodeConfig known = previousNodes.get(createSourceNode(shard, replica, HOST, 0).getName());

@@ -180,7 +180,11 @@ public final class NodeProcesses {
         .filter(name -> name.endsWith(PID_SUFFIX))
         .forEach(name -> names.add(name.substring(0, name.length() - PID_SUFFIX.length())));
     config.nodes().forEach(node -> names.remove(node.getName()));
-    stopProcesses(names, STOP_TIMEOUT);
+    stopProcesses(names);
+  }
+
+  void stopProcesses(Set<String> nodeNames) throws InterruptedException {
+    stopProcesses(nodeNames, STOP_TIMEOUT);
   }
 
   /** Deletes the data of a node that has stopped permanently. Its log stays. */

@@ -49,9 +49,12 @@ final class ScaleCommand implements Callable<Integer> {
           "Copies of each id range among the view nodes. Default: as before, or 1 if that does not divide V.")
   private @Nullable Integer viewReplicaCount;
 
+  @Option(names = "--log-nodes", paramLabel = "3|5", description = "The members of the commit log.")
+  private @Nullable Integer logNodeCount;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (Stream.of(mediatorCount, replicaCount, viewNodeCount, viewReplicaCount)
+    if (Stream.of(mediatorCount, replicaCount, viewNodeCount, viewReplicaCount, logNodeCount)
         .allMatch(Objects::isNull)) {
       throw new CommandException("nothing to scale: pass a count, such as --replicas 2");
     }
@@ -65,6 +68,10 @@ final class ScaleCommand implements Callable<Integer> {
       throw new CommandException(
           directory.getFederationFile()
               + " has an edit that is not applied; run `docfed cluster apply` first");
+    }
+    if (logNodeCount != null) {
+      LocalLayout.checkLogNodeCount(logNodeCount);
+      new LogMemberChange(directory).scaleTo(logNodeCount);
     }
     ClusterConfig previous = directory.loadWrittenConfig();
     try (DefinitionUpdate update = new DefinitionUpdate(directory, directory.getFederationFile())) {

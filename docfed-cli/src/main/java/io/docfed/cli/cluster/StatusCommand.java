@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.cli.io.MediatorClient;
 import io.docfed.cli.io.Progress;
+import io.docfed.cli.node.ClusterConnection;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.mediator.live.LiveSourceStatus;
 import java.io.IOException;
@@ -94,6 +95,9 @@ final class StatusCommand implements Callable<Integer> {
           .put("data_dir", directory.getNodeDirectory(node.getName()).toString())
           .put("state", status.state())
           .put("detail", status.detail());
+      if (ClusterConnection.LEADER_DETAIL.equals(status.detail())) {
+        root.put("log_leader", node.getName());
+      }
     }
     for (LiveSourceStatus source : liveSources) {
       root.withArrayProperty("live_sources")

@@ -65,6 +65,12 @@ final class UpCommand implements Callable<Integer> {
   private @Nullable Integer viewReplicaCount;
 
   @Option(
+      names = "--log-nodes",
+      paramLabel = "3|5",
+      description = "The members of the commit log. Default: 3.")
+  private @Nullable Integer logNodeCount;
+
+  @Option(
       names = "--import",
       paramLabel = "FILE",
       arity = "1..*",
@@ -106,7 +112,8 @@ final class UpCommand implements Callable<Integer> {
             heaps.getMediatorHeap(),
             heaps.getSourceHeap(),
             viewNodeCount,
-            viewReplicaCount);
+            viewReplicaCount,
+            logNodeCount);
     try (LocalCluster initial =
             previous == null
                 ? LocalCluster.create(directory.path(), Files.readString(file), layout)
@@ -115,6 +122,9 @@ final class UpCommand implements Callable<Integer> {
         ClusterStartup startup = new ClusterStartup(initial)) {
       if (previous != null) {
         startup.startLog(initial);
+        if (logNodeCount != null) {
+          new LogMemberChange(directory).scaleTo(logNodeCount);
+        }
         applyEdit(directory, file, layout);
       }
       try (LocalCluster cluster = LocalCluster.open(directory.path())) {

@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
+import io.docfed.commitlog.protocol.MemberChange;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.ClusterFiles;
 import io.docfed.definition.DefinitionLog;
@@ -54,7 +55,6 @@ public record ClusterConfig(
     @Nullable TlsFiles tls,
     Optional<ConfigNode> mediatorSettings,
     Path baseDirectory) {
-  public static final int LOG_NODE_COUNT = 3;
 
   /** The PEM files of this machine. */
   public record TlsFiles(Path authority, Path certificate, Path privateKey) {}
@@ -131,9 +131,8 @@ public record ClusterConfig(
     List<NodeConfig> nodes = readNodes(root.get("nodes"), null);
     long logCount =
         nodes.stream().filter(node -> node.getRole() == Topology.Role.COMMIT_LOG).count();
-    if (logCount != LOG_NODE_COUNT) {
-      throw root.get("nodes")
-          .createError("expected " + LOG_NODE_COUNT + " commit-log nodes, found " + logCount);
+    if (!MemberChange.MEMBER_COUNTS.contains((int) logCount)) {
+      throw root.get("nodes").createError("expected 3 or 5 commit-log nodes, found " + logCount);
     }
     ConfigNode tokenHash = root.get("admin_token_sha256");
     if (!tokenHash.asString().matches("[0-9a-f]{64}")) {

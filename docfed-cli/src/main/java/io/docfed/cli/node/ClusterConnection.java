@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects a command to the nodes of a cluster, with the nodes' own credentials. */
 public final class ClusterConnection implements AutoCloseable {
+  /** The reason in the {@link Readiness} of the commit log's leader. */
+  public static final String LEADER_DETAIL = "leader";
+
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_EVENT_LOOPS = 4;
 
@@ -107,7 +110,7 @@ public final class ClusterConnection implements AutoCloseable {
         case COMMIT_LOG -> {
           LogNodeStatus status = LogNodeStatus.fetch(getPeer(node), deadline);
           yield status.ready()
-              ? Readiness.READY
+              ? new Readiness(true, status.leader() ? LEADER_DETAIL : "", Code.NONE)
               : Readiness.createStarting(
                   status.reason().isEmpty()
                       ? "catching up with the other commit-log nodes"

@@ -1,7 +1,7 @@
 package io.docfed.cli.plan;
 
-import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.commitlog.protocol.MemberChange;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
@@ -77,13 +77,11 @@ record Inventory(List<Host> hosts, Map<Source, ResourceDemand> demands, RangePol
     }
     Inventory inventory =
         new Inventory(hosts, weights, RangePolicy.read(root, federation.getSchema()));
-    if (inventory.listHosts(Topology.Role.COMMIT_LOG).size() != ClusterConfig.LOG_NODE_COUNT
+    if (!MemberChange.MEMBER_COUNTS.contains(inventory.listHosts(Topology.Role.COMMIT_LOG).size())
         || inventory.listHosts(Topology.Role.MEDIATOR).isEmpty()) {
       throw root.get("hosts")
           .createError(
-              "expected "
-                  + ClusterConfig.LOG_NODE_COUNT
-                  + " hosts with the role commit-log, and at least one with the role mediator");
+              "expected 3 or 5 hosts with the role commit-log, and at least one with the role mediator");
     }
     for (Source source : federation.getSources()) {
       long poolCount =

@@ -178,7 +178,7 @@ class PlanCommandTest {
       textBlock =
           """
       (?m)^tls.*                   | ''                 | is not a loopback address, so the key "tls" is required
-      (?m)^  commit-log-3.*        | ''                 | expected 3 commit-log nodes, found 2
+      (?m)^  commit-log-3.*        | ''                 | expected 3 or 5 commit-log nodes, found 2
       (?m)^  lab.*                 | ''                 | no node holds shard 0 of source lab
       source: "treasury"           | source: "tresury"  | did you mean "treasury"?
       front:7420                   | front:7400         | front:7400 is also an address of mediator-1

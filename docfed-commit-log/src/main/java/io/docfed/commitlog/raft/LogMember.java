@@ -34,7 +34,7 @@ final class LogMember {
 
   static final String STALLED_REASON = "its disk has not completed a write for several seconds";
 
-  private static final String NOT_MEMBER_REASON =
+  static final String NOT_MEMBER_REASON =
       "it is not a member of the commit log; `docfed cluster apply` adds it";
   private static final Logger LOG = LoggerFactory.getLogger(LogMember.class);
 

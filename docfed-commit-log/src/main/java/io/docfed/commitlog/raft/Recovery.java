@@ -3,6 +3,7 @@ package io.docfed.commitlog.raft;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.protocol.Membership;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -81,7 +82,7 @@ final class Recovery implements Runnable {
     }
   }
 
-  /** Returns why the answers did not count, or an empty string. */
+  /** Returns what keeps this member from catching up, or an empty string. */
   private String runRound() {
     directory.exchangeAddresses(directory.listOtherKnownNodes());
     // Read before the answers, so that they cannot predate this member's id.
@@ -96,12 +97,16 @@ final class Recovery implements Runnable {
           .map(name -> failures.getOrDefault(name, describeUnusableAnswer(name, states.get(name))))
           .collect(Collectors.joining("; ", "it needs an answer from more members: ", ""));
     }
-    voterCount = RecoveryProtocol.selectMembership(own, states).voters().size();
+    Membership membership = RecoveryProtocol.selectMembership(own, states);
+    voterCount = membership.voters().size();
     String problem = compareHistories(history, answers);
-    if (problem.isEmpty()) {
-      protocol.acceptRound(own, states);
+    if (!problem.isEmpty()) {
+      return problem;
     }
-    return problem;
+    protocol.acceptRound(own, states);
+    return membership.listNames().contains(directory.getOwnName())
+        ? ""
+        : LogMember.NOT_MEMBER_REASON;
   }
 
   private static String describeUnusableAnswer(

@@ -1,7 +1,6 @@
 package io.docfed.commitlog.raft;
 
 import io.docfed.commitlog.protocol.Membership;
-import io.docfed.rpc.PeerUnavailableException;
 
 /** Creates networks for tests that start no other member. */
 final class TestNetworks {
@@ -10,7 +9,7 @@ final class TestNetworks {
   static RaftNetwork createUnconnected(ElectionHold hold) {
     return new RaftNetwork(
         name -> {
-          throw new PeerUnavailableException(name, "its address is unknown");
+          throw new IllegalArgumentException(name);
         },
         () -> Membership.NONE,
         new RecoveryGate(),

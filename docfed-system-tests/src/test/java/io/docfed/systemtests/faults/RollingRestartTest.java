@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.ProcessCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,10 +23,11 @@ class RollingRestartTest {
           cluster.resolvePath("history.jsonl.gz"),
           () -> {
             cluster
-                .runCommand("cluster", "scale", "--mediators", "2", "--replicas", "2")
+                .runCommand(
+                    "cluster", "scale", "--mediators", "2", "--replicas", "2", "--log-nodes", "5")
                 .requireSuccess();
             assertThat(cluster.fetchStatus())
-                .containsKeys("mediator-2", "tariff.r1")
+                .containsKeys("mediator-2", "tariff.r1", "commit-log-5")
                 .allSatisfy((_, node) -> assertThat(node.get("state").asText()).isEqualTo("ready"));
 
             Stream<String> otherNodes =
@@ -38,12 +41,29 @@ class RollingRestartTest {
                 .requireSuccess();
 
             return cluster
-                .runCommand("cluster", "scale", "--mediators", "1", "--replicas", "1")
+                .runCommand(
+                    "cluster", "scale", "--mediators", "1", "--replicas", "1", "--log-nodes", "3")
                 .requireSuccess();
           });
 
       assertThat(cluster.fetchStatus().keySet()).isEqualTo(initialNames);
       assertThat(cluster.getDataDirectory().resolve("nodes/tariff.r1")).doesNotExist();
+      assertThat(cluster.getDataDirectory().resolve("nodes/commit-log-5")).doesNotExist();
+
+      Path clusterFile = cluster.getDataDirectory().resolve("cluster.yaml");
+      Files.writeString(
+          clusterFile,
+          Files.readString(clusterFile)
+              .replace("commit-log-1", "spare")
+              .replace(":" + (cluster.getFirstPort() + 60), ":" + (cluster.getFirstPort() + 65)));
+      cluster.runCommand("cluster", "apply").requireSuccess();
+      assertThat(cluster.fetchStatus())
+          .containsKey("spare")
+          .allSatisfy((_, node) -> assertThat(node.get("state").asText()).isEqualTo("ready"));
+      assertThat(cluster.fetchStatus().values())
+          .filteredOn(node -> node.get("detail").asText().equals("leader"))
+          .hasSize(1);
+      assertThat(cluster.getDataDirectory().resolve("nodes/commit-log-1")).doesNotExist();
     }
   }
 }
