@@ -1,5 +1,6 @@
 package io.docfed.cli;
 
+import io.docfed.cli.agent.HostAgent;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.JvmOptions;
@@ -52,9 +53,12 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterConfig config = ClusterConfig.loadWithoutFederation(configFile);
-    if (config.getNode(name).getRole() != Topology.Role.COMMIT_LOG) {
-      config = ClusterConfig.load(configFile);
+    ClusterDirectory cluster = new ClusterDirectory(configFile.toAbsolutePath().resolveSibling(""));
+    ClusterConfig config =
+        cluster.addAuxiliaryNodes(ClusterConfig.loadWithoutFederation(configFile));
+    Topology.Role role = config.getNode(name).getRole();
+    if (role != Topology.Role.COMMIT_LOG && role != Topology.Role.AGENT) {
+      config = cluster.addAuxiliaryNodes(ClusterConfig.load(configFile));
     }
     if (printsJvmOptions) {
       NodeConfig node = config.getNode(name);
@@ -64,7 +68,10 @@ final class NodeCommand implements Callable<Integer> {
     }
     // Netty otherwise takes a stack trace for every 128th buffer: 0.8% of a mediator with TLS.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
-    ClusterDirectory cluster = new ClusterDirectory(configFile.toAbsolutePath().resolveSibling(""));
+    if (role == Topology.Role.AGENT) {
+      HostAgent.run(cluster, config.getNode(name));
+      return 0;
+    }
     if (cluster.holdsCluster()) {
       cluster.linkNodeDirectory(config.getNode(name).getName(), dataDirectory.getPath());
     }

@@ -2,24 +2,20 @@ package io.docfed.definition;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.collect.Maps;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.definition.placement.NodeGroup;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +38,7 @@ public record ClusterDefinition(
   /** The name under which errors refer to {@link #federationText}. */
   public static final String FILE_NAME = "federation.yaml";
 
-  private static final ObjectMapper MAPPER =
-      JsonMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-          .build();
-
+  private static final String CONTROLLER_PREFIX = "placement-";
   private static final Pattern URL_PASSWORD =
       Pattern.compile("(?i)[?&;]password=|://[^/@]*:[^/@]*@");
 
@@ -138,8 +129,32 @@ public record ClusterDefinition(
                 topology.getReplicas(source.name(), 0).size()));
   }
 
+  /** Returns whether a node has the role, source and shard of {@code other}. */
+  public boolean hasShardOf(Topology.Node other) {
+    return nodes.stream().anyMatch(NodeGroup.of(other)::contains);
+  }
+
   public Topology.@Nullable Node findNode(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst().orElse(null);
+  }
+
+  /** Returns the next version, in which the placement controller changes only the nodes. */
+  public ClusterDefinition createSuccessor(
+      List<Topology.Node> nextNodes, List<String> steps, Instant time) {
+    return new ClusterDefinition(
+        version + 1,
+        new Origin(CONTROLLER_PREFIX + UUID.randomUUID(), time.toEpochMilli(), steps),
+        federationText,
+        rangesBySource,
+        nextNodes,
+        history);
+  }
+
+  /**
+   * Returns whether {@link #createSuccessor} made this version, which no cluster file describes.
+   */
+  public boolean wasMadeByController() {
+    return origin.proposalId().startsWith(CONTROLLER_PREFIX);
   }
 
   ClusterDefinition resolveOwnCommit(long commitNumber) {
@@ -153,26 +168,10 @@ public record ClusterDefinition(
   }
 
   public byte[] encode() {
-    return encodeJson(this);
+    return StoredJson.encode(this);
   }
 
   public static ClusterDefinition decode(byte[] encoded) {
-    return decodeJson(encoded, ClusterDefinition.class);
-  }
-
-  static byte[] encodeJson(Object value) {
-    try {
-      return MAPPER.writeValueAsBytes(value);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  static <T> T decodeJson(byte[] encoded, Class<T> type) {
-    try {
-      return MAPPER.readValue(encoded, type);
-    } catch (IOException e) {
-      throw new UncheckedIOException("the cluster definition has an unknown format", e);
-    }
+    return StoredJson.decode(encoded, ClusterDefinition.class);
   }
 }

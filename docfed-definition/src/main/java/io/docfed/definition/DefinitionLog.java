@@ -95,13 +95,12 @@ public final class DefinitionLog {
 
   /** Replaces any other announcement, whose command may have been killed. */
   public void announce(Proposal proposal, Deadline deadline) {
-    log.putMetadata(PROPOSAL_KEY, ClusterDefinition.encodeJson(proposal), deadline);
+    log.putMetadata(PROPOSAL_KEY, StoredJson.encode(proposal), deadline);
   }
 
   /** Extends the announcement. Returns false if another one has replaced it. */
   public boolean tryRenew(Proposal proposal, Deadline deadline) {
-    return replaceProposal(
-        proposal.getId(), Optional.of(ClusterDefinition.encodeJson(proposal)), deadline);
+    return replaceProposal(proposal.getId(), Optional.of(StoredJson.encode(proposal)), deadline);
   }
 
   public void withdraw(String proposalId, Deadline deadline) {
@@ -122,6 +121,6 @@ public final class DefinitionLog {
 
   private static @Nullable Proposal decodeProposal(Map<String, byte[]> metadata) {
     byte[] encoded = metadata.get(PROPOSAL_KEY);
-    return encoded == null ? null : ClusterDefinition.decodeJson(encoded, Proposal.class);
+    return encoded == null ? null : StoredJson.decode(encoded, Proposal.class);
   }
 }

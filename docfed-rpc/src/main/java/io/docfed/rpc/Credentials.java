@@ -10,6 +10,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a node presents to its peers: the cluster secret and, for mutual TLS, a certificate. */
@@ -17,7 +19,7 @@ public final class Credentials {
   private static final int MIN_SECRET_LENGTH = 16;
   private static final String TLS_PROTOCOL = "TLSv1.3";
 
-  record Tls(SslContext client, SslContext server) {}
+  record Tls(Supplier<SslContext> client, Supplier<SslContext> server) {}
 
   private final HashFunction hmac;
   private final @Nullable Tls tls;
@@ -40,24 +42,30 @@ public final class Credentials {
 
   /**
    * Returns these credentials with mutual TLS. All files are PEM, and the key is PKCS #8. A
-   * certificate must be valid for the host that the topology gives for its node.
+   * certificate must be valid for the host that the topology gives for its node. New connections
+   * use the files as they are then.
    */
   public Credentials withTls(Path authority, Path certificate, Path privateKey) throws IOException {
     try {
-      SslContext client =
-          SslContextBuilder.forClient()
-              .protocols(TLS_PROTOCOL)
-              .keyManager(certificate.toFile(), privateKey.toFile())
-              .trustManager(authority.toFile())
-              .endpointIdentificationAlgorithm("HTTPS")
-              .build();
-      SslContext server =
-          SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
-              .protocols(TLS_PROTOCOL)
-              .trustManager(authority.toFile())
-              .clientAuth(ClientAuth.REQUIRE)
-              .build();
-      return new Credentials(hmac, new Tls(client, server));
+      List<Path> files = List.of(authority, certificate, privateKey);
+      ReloadingTlsContext.Loader client =
+          () ->
+              SslContextBuilder.forClient()
+                  .protocols(TLS_PROTOCOL)
+                  .keyManager(certificate.toFile(), privateKey.toFile())
+                  .trustManager(authority.toFile())
+                  .endpointIdentificationAlgorithm("HTTPS")
+                  .build();
+      ReloadingTlsContext.Loader server =
+          () ->
+              SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
+                  .protocols(TLS_PROTOCOL)
+                  .trustManager(authority.toFile())
+                  .clientAuth(ClientAuth.REQUIRE)
+                  .build();
+      return new Credentials(
+          hmac,
+          new Tls(new ReloadingTlsContext(files, client), new ReloadingTlsContext(files, server)));
     } catch (IllegalArgumentException unreadableFile) {
       throw new IOException(unreadableFile.getMessage(), unreadableFile);
     }

@@ -3,18 +3,19 @@ package io.docfed.rpc;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.util.function.Supplier;
 
 /** Creates the TLS handlers of connections whose writers batch their own output. */
 public final class TlsHandlers {
   private TlsHandlers() {}
 
-  public static SslHandler createServerHandler(SslContext context, Channel channel) {
-    return disableCoalescing(context.newHandler(channel.alloc()));
+  public static SslHandler createServerHandler(Supplier<SslContext> context, Channel channel) {
+    return disableCoalescing(context.get().newHandler(channel.alloc()));
   }
 
   static SslHandler createClientHandler(
-      SslContext context, Channel channel, String host, int port) {
-    return disableCoalescing(context.newHandler(channel.alloc(), host, port));
+      Supplier<SslContext> context, Channel channel, String host, int port) {
+    return disableCoalescing(context.get().newHandler(channel.alloc(), host, port));
   }
 
   /**

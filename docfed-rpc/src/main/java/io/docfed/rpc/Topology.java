@@ -14,7 +14,9 @@ public record Topology(List<Node> nodes) {
     MEDIATOR,
     COMMIT_LOG,
     SOURCE,
-    VIEW
+    VIEW,
+    /** Runs the nodes that the placement gives to its machine. It is in no definition. */
+    AGENT
   }
 
   /**

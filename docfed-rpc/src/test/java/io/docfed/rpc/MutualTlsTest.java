@@ -7,6 +7,7 @@ import io.docfed.model.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -25,12 +26,17 @@ class MutualTlsTest {
   MutualTlsTest() throws Exception {}
 
   private Credentials createCredentials(CertificateAuthority issuer, String host) throws Exception {
+    return createCredentials(issuer, host, Files.createTempDirectory(directory, "host"));
+  }
+
+  private Credentials createCredentials(
+      CertificateAuthority issuer, String host, Path hostDirectory) throws Exception {
     CertificateAuthority.HostCertificate issued = issuer.issueCertificate(List.of(host));
     return Credentials.ofSecret(TransportTest.SECRET)
         .withTls(
-            Files.writeString(directory.resolve("authority.pem"), authority.getCertificate()),
-            Files.writeString(directory.resolve("host.pem"), issued.certificate()),
-            Files.writeString(directory.resolve("host.key"), issued.privateKey()));
+            Files.writeString(hostDirectory.resolve("authority.pem"), authority.getCertificate()),
+            Files.writeString(hostDirectory.resolve("host.pem"), issued.certificate()),
+            Files.writeString(hostDirectory.resolve("host.key"), issued.privateKey()));
   }
 
   private byte[] call(Credentials client, Credentials server) throws IOException {
@@ -83,5 +89,43 @@ class MutualTlsTest {
     assertThatThrownBy(() -> Credentials.ofSecret(TransportTest.SECRET).withTls(file, file, file))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("empty.pem");
+  }
+
+  @Test
+  void renewedCertificateIsUsedWithoutNewCredentials() throws Exception {
+    Credentials client = createCredentials(authority, HOST);
+    Credentials server = createCredentials(authority, "other.example", directory);
+    assertRefused(client, server);
+
+    CertificateAuthority loaded =
+        new CertificateAuthority(
+            new CertificateAuthority().getCertificate() + authority.getCertificate(),
+            authority.getPrivateKey());
+    Path file = directory.resolve("host.pem");
+    Files.writeString(file, loaded.renewCertificate(HOST, Files.readString(file)));
+    Thread.sleep(ReloadingTlsContext.CHECK_INTERVAL);
+    assertThat(call(client, server)).isEqualTo(MESSAGE);
+
+    Files.writeString(file, "damaged");
+    Thread.sleep(ReloadingTlsContext.CHECK_INTERVAL);
+    assertThat(call(client, server)).isEqualTo(MESSAGE);
+  }
+
+  @Test
+  void renewalMustKeepTheKeyAndHaveATrustedIssuer() throws Exception {
+    String present = authority.issueCertificate(List.of(HOST)).certificate();
+    String trusted = authority.getCertificate();
+    CertificateAuthority.checkRenewal(present, authority.renewCertificate(HOST, present), trusted);
+
+    assertThatThrownBy(
+            () ->
+                CertificateAuthority.checkRenewal(
+                    present, authority.issueCertificate(List.of(HOST)).certificate(), trusted))
+        .hasMessageContaining("another key");
+    assertThatThrownBy(
+            () ->
+                CertificateAuthority.checkRenewal(
+                    present, new CertificateAuthority().renewCertificate(HOST, present), trusted))
+        .isInstanceOf(GeneralSecurityException.class);
   }
 }

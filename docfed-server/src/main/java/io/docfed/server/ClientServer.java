@@ -8,6 +8,7 @@ import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.query.QueryService;
 import io.docfed.model.Deadline;
 import io.docfed.model.schema.Schema;
+import io.docfed.rpc.ReloadingTlsContext;
 import io.docfed.server.api.AccountEndpoints;
 import io.docfed.server.api.AmendmentEndpoints;
 import io.docfed.server.api.CatalogEndpoints;
@@ -82,7 +83,7 @@ public final class ClientServer implements AutoCloseable {
       Path dataDirectory)
       throws IOException {
     options = settings.options();
-    SslContext tls = createTls(settings);
+    Supplier<SslContext> tls = createTls(settings);
     Clock clock = Clock.systemUTC();
     AccountDirectory accounts =
         new AccountDirectory(new CommitLogAccountStore(commitLog), clock, System::nanoTime);
@@ -179,12 +180,16 @@ public final class ClientServer implements AutoCloseable {
         null);
   }
 
-  private static @Nullable SslContext createTls(MediatorSettings settings) throws IOException {
+  private static @Nullable Supplier<SslContext> createTls(MediatorSettings settings)
+      throws IOException {
     ServerOptions.ClientTls tls = settings.options().tls();
     if (tls != null) {
-      return SslContextBuilder.forServer(tls.certificate().toFile(), tls.privateKey().toFile())
-          .protocols("TLSv1.3", "TLSv1.2")
-          .build();
+      return new ReloadingTlsContext(
+          List.of(tls.certificate(), tls.privateKey()),
+          () ->
+              SslContextBuilder.forServer(tls.certificate().toFile(), tls.privateKey().toFile())
+                  .protocols("TLSv1.3", "TLSv1.2")
+                  .build());
     }
     if (!settings.isLoopbackOnly() && !settings.options().allowPlaintext()) {
       throw new IOException(

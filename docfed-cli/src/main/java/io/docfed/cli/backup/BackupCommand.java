@@ -7,6 +7,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.ClusterConnection;
+import io.docfed.cli.node.PlacementFile;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -94,6 +95,7 @@ public final class BackupCommand implements Callable<Integer> {
       // Fails if another definition version became active during the export.
       log.readHead(Deadline.after(LOG_TIMEOUT));
       DurableFiles.writeString(backup.getFederationFile(), config.federationText());
+      PlacementFile.read(cluster.getDirectory().path()).write(backup.path());
       backup.writeManifest(head.snapshot().number(), config.federation(), unmappedNamesByShard);
       progress.finish(
           "%d shards at snapshot %d in %s"

@@ -1,5 +1,6 @@
 package io.docfed.cli.backup;
 
+import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
@@ -7,6 +8,7 @@ import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
+import io.docfed.cli.node.PlacementFile;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
@@ -77,6 +79,9 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     BackupDirectory backup = new BackupDirectory(backupPath);
     String snapshot = backup.readSnapshot();
+    if (restoresAllNodes) {
+      restorePlacement(backup);
+    }
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       ClusterConfig config = cluster.getConfig();
       ShardRestore.Context context =
@@ -114,6 +119,17 @@ public final class RestoreCommand implements Callable<Integer> {
       System.err.println(ACCOUNT_NOTICE);
     }
     return 0;
+  }
+
+  /** The restored log has the replicas where they were at the backup, so those are to be filled. */
+  private void restorePlacement(BackupDirectory backup) throws IOException {
+    ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
+    PlacementFile placement = PlacementFile.read(backup.path());
+    if (!placement.equals(PlacementFile.read(directory.path()))) {
+      RestoreTargets.checkClusterIsStopped(
+          directory.addAuxiliaryNodes(directory.loadConfig()), "--all");
+      placement.write(directory.path());
+    }
   }
 
   private static List<NodeConfig> listNamedNodes(LocalCluster cluster, List<String> names) {

@@ -2,6 +2,14 @@ package io.docfed.cli.cluster;
 
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.placement.DrainCommand;
+import io.docfed.cli.placement.HostsCommand;
+import io.docfed.cli.placement.JoinCommand;
+import io.docfed.cli.placement.RebalanceCommand;
+import io.docfed.cli.placement.RenewCertificatesCommand;
+import io.docfed.cli.placement.RepairCommand;
+import io.docfed.cli.placement.ReplicaCommand;
+import io.docfed.cli.placement.UpgradeCommand;
 import io.docfed.cli.plan.PlanCommand;
 import java.io.IOException;
 import java.util.List;
@@ -13,13 +21,21 @@ import picocli.CommandLine.Parameters;
 /** {@code docfed cluster}, with its short subcommands. */
 @Command(
     name = "cluster",
-    description = "Start, inspect and stop the nodes of this machine.",
+    description = "Start, inspect, change and stop a cluster.",
     subcommands = {
       UpCommand.class,
       ApplyCommand.class,
       ScaleCommand.class,
       VersionsCommand.class,
       StatusCommand.class,
+      HostsCommand.class,
+      JoinCommand.class,
+      ReplicaCommand.class,
+      DrainCommand.class,
+      RebalanceCommand.class,
+      RepairCommand.class,
+      UpgradeCommand.class,
+      RenewCertificatesCommand.class,
       ProfileCommand.class,
       PlanCommand.class
     })
@@ -35,8 +51,7 @@ public final class ClusterCommand {
       throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       List<NodeConfig> nodes = selectNodes(cluster, names);
-      List<NodeConfig> started = cluster.getProcesses().startNodes(nodes, false);
-      NodeStartWatch.awaitStartup(cluster, started);
+      List<NodeConfig> started = cluster.startNodes(nodes);
       nodes.forEach(
           node ->
               System.out.println(
@@ -51,6 +66,7 @@ public final class ClusterCommand {
       throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
       List<NodeConfig> nodes = selectNodes(cluster, names);
+      cluster.getProcesses().markStopped(nodes);
       cluster.getProcesses().stopNodes(nodes);
       cluster.getProcesses().checkNotSupervised(nodes);
     }
@@ -91,9 +107,18 @@ public final class ClusterCommand {
     }
   }
 
-  private static List<NodeConfig> selectNodes(LocalCluster cluster, @Nullable List<String> names) {
+  private static List<NodeConfig> selectNodes(LocalCluster cluster, @Nullable List<String> names)
+      throws IOException {
+    List<NodeConfig> all = cluster.listLocalNodesAndAgent();
     return names == null
-        ? cluster.getLocalNodes()
-        : names.stream().map(cluster::getLocalNode).toList();
+        ? all
+        : names.stream()
+            .map(
+                name ->
+                    all.stream()
+                        .filter(node -> node.getName().equals(name))
+                        .findFirst()
+                        .orElseGet(() -> cluster.getLocalNode(name)))
+            .toList();
   }
 }

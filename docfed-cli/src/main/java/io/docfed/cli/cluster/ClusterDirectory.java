@@ -5,9 +5,16 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
+import io.docfed.cli.node.PlacementFile;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.definition.DefinitionLog;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.ConfigException;
 import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +23,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,7 +36,11 @@ import org.jspecify.annotations.Nullable;
  *     not read {@code path}
  */
 public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
+  /** The host of the administrator's directory, which runs no node. */
+  public static final String CLIENT_HOST = "client.invalid";
+
   private static final String FORMAT_VERSION = "1";
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(5);
   private static final String FEDERATION_FILE = "federation.yaml";
   private static final String SECRET_FILE = "cluster.secret";
   private static final String LINK_DIRECTORY = "node-links";
@@ -135,7 +147,7 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
     return holdsCluster() ? open(path).loadWrittenConfig() : null;
   }
 
-  ClusterConfig loadWrittenConfig() throws IOException {
+  public ClusterConfig loadWrittenConfig() throws IOException {
     try {
       return ClusterConfig.load(
           getClusterFile(),
@@ -217,6 +229,22 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
   }
 
   /**
+   * Reads the controller's changes from the commit log, if the cluster has agents and it answers.
+   */
+  public void tryRefreshPlacement() throws IOException {
+    if (!Files.exists(getHostsFile()) || !Files.isWritable(path)) {
+      return;
+    }
+    ClusterConfig config = ClusterConfig.loadWithoutFederation(getClusterFile());
+    try (Transport transport = new Transport(config.readCredentials(), 1);
+        CommitLog log = CommitLogs.connectWithoutFederation(config.getTopology(), transport)) {
+      PlacementFile.refresh(path, new DefinitionLog(log), Deadline.after(REFRESH_TIMEOUT));
+    } catch (DocfedException _) {
+      // The last known placement is the best that remains.
+    }
+  }
+
+  /**
    * Returns the nodes of the machine that the {@code host} file names, or all without that file.
    */
   public List<NodeConfig> listLocalNodes(ClusterConfig config) throws IOException {
@@ -225,6 +253,31 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
     }
     String host = Files.readString(getHostFile()).strip();
     return config.listNodesOnHost(host);
+  }
+
+  /** Returns this machine's agent, or null in a cluster without agents. */
+  public @Nullable NodeConfig findAgent(ClusterConfig config) throws IOException {
+    if (!Files.exists(getHostsFile()) || !Files.exists(getHostFile())) {
+      return null;
+    }
+    String host = Files.readString(getHostFile()).strip();
+    return host.equals(CLIENT_HOST) ? null : LocalLayout.keepNodes(config).createAgentNode(host);
+  }
+
+  /** See {@link ClusterConfig#withAuxiliaryNodes}. */
+  public ClusterConfig addAuxiliaryNodes(ClusterConfig config) throws IOException {
+    NodeConfig agent = findAgent(config);
+    return agent == null ? config : config.withAuxiliaryNodes(agent);
+  }
+
+  /** Returns the plan's hosts file, from which the first agent creates the placement. */
+  public Path getHostsFile() {
+    return path.resolve("hosts.yaml");
+  }
+
+  /** Returns the key of the certificate authority, which only the administrator's directory has. */
+  public Path getAuthorityKeyFile() {
+    return path.resolve("authority.key");
   }
 
   /** Waits until no other command starts nodes here. Closing the channel releases the lock. */

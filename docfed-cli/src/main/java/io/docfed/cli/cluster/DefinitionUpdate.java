@@ -6,6 +6,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.PlacementFile;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.plan.DefinitionPlan;
 import io.docfed.definition.plan.Step;
@@ -49,17 +50,20 @@ final class DefinitionUpdate implements AutoCloseable {
    */
   DefinitionUpdate(ClusterDirectory directory, Path file) throws IOException {
     this.directory = directory;
+    change = connect(directory.loadWrittenConfig(), file);
+    // The plan must not take the controller's changes for the operator's.
+    PlacementFile.update(
+        directory.path(), change.listVersions(), PlacementFile.read(directory.path()).learners());
     previous = directory.loadWrittenConfig();
-    change = connect(file);
   }
 
-  private ClusterChange connect(Path file) throws IOException {
+  private ClusterChange connect(ClusterConfig written, Path file) throws IOException {
     try {
-      return new ClusterChange(previous);
+      return new ClusterChange(written);
     } catch (ConfigException _) {
       String text = ConfigNode.readText(file);
       String clusterText =
-          formatClusterFile(file.toString(), text, LocalLayout.keepNodes(previous));
+          formatClusterFile(written, file.toString(), text, LocalLayout.keepNodes(written));
       return new ClusterChange(
           ClusterConfig.parse(directory.getClusterFile(), clusterText, file.toString(), text));
     }
@@ -83,19 +87,20 @@ final class DefinitionUpdate implements AutoCloseable {
 
   private Target createTarget(String fileName, String federationText, LocalLayout layout)
       throws IOException {
-    String clusterText = formatClusterFile(fileName, federationText, layout);
+    String clusterText = formatClusterFile(previous, fileName, federationText, layout);
     ClusterConfig config =
         ClusterConfig.parse(directory.getClusterFile(), clusterText, fileName, federationText);
     return new Target(clusterText, config, change.createPlan(fileName, config));
   }
 
   /** The operator places the nodes of a planned cluster. */
-  private String formatClusterFile(String fileName, String federationText, LocalLayout layout)
+  private String formatClusterFile(
+      ClusterConfig written, String fileName, String federationText, LocalLayout layout)
       throws IOException {
     return Files.exists(directory.getHostFile())
         ? Files.readString(directory.getClusterFile())
         : directory.formatClusterFile(
-            previous, FederationLoader.parse(fileName, federationText), layout);
+            written, FederationLoader.parse(fileName, federationText), layout);
   }
 
   static void printPlan(DefinitionPlan plan, PrintStream output) {
@@ -151,7 +156,7 @@ final class DefinitionUpdate implements AutoCloseable {
       activate(target, processes, started, added);
     }
     directory.installFiles(target.clusterText(), target.config().federationText());
-    processes.stopOtherNodes();
+    new NodeProcesses(directory, directory.addAuxiliaryNodes(target.config())).stopOtherNodes();
   }
 
   private void checkRunningNodesStay(ClusterConfig config, NodeProcesses processes) {

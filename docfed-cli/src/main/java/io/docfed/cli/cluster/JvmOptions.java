@@ -91,6 +91,11 @@ public final class JvmOptions {
                 // The counters are a mapped file, and a write to it can block a safepoint on a busy
                 // disk.
                 "-XX:+PerfDisableSharedMem"));
+    if (node.getRole() == Topology.Role.AGENT) {
+      // It mostly waits, and runs beside the nodes on every machine.
+      options.addAll(List.of("-XX:+UseSerialGC", "-Xms16m", "-Xmx256m", "-XX:TieredStopAtLevel=1"));
+      return options;
+    }
     if (node.getRole() == Topology.Role.MEDIATOR || node.getRole() == Topology.Role.VIEW) {
       options.addAll(
           List.of(

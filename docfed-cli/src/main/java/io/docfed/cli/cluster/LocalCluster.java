@@ -2,6 +2,7 @@ package io.docfed.cli.cluster;
 
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
@@ -30,6 +31,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /** The nodes of a cluster that run on this machine, with their directory. */
 public final class LocalCluster implements AutoCloseable {
@@ -82,6 +84,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Opens the cluster with its active definition, which the files need not have. */
   public static LocalCluster openActive(Path path) throws IOException {
+    ClusterDirectory.open(path).tryRefreshPlacement();
     try (LocalCluster cluster = openAsWritten(path)) {
       return cluster.connectToActiveDefinition();
     }
@@ -182,6 +185,21 @@ public final class LocalCluster implements AutoCloseable {
     return node;
   }
 
+  /** Returns the nodes of this machine and, last, its agent if it has one. */
+  public List<NodeConfig> listLocalNodesAndAgent() throws IOException {
+    return Stream.concat(localNodes.stream(), Stream.ofNullable(directory.findAgent(config)))
+        .toList();
+  }
+
+  /** Returns the nodes that were not running. Throws if one exits at its start. */
+  @CanIgnoreReturnValue
+  public List<NodeConfig> startNodes(List<NodeConfig> nodes)
+      throws IOException, InterruptedException {
+    List<NodeConfig> started = processes.startNodes(nodes, false);
+    NodeStartWatch.awaitStartup(this, started);
+    return started;
+  }
+
   /** Probes the nodes in parallel. */
   public List<NodeStatus> fetchStatuses(List<NodeConfig> nodes) throws InterruptedException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -253,8 +271,12 @@ public final class LocalCluster implements AutoCloseable {
         && processes.listOutdatedNodes(List.of(status.node())).isEmpty();
   }
 
-  /** Stops the mediators first, so that their running requests can still reach the other nodes. */
+  /**
+   * Stops the agent, which would restart nodes, and then the mediators, so that their running
+   * requests can still reach the other nodes.
+   */
   public void stopAllNodes() throws InterruptedException {
+    processes.stopAgent();
     processes.stopNodes(
         localNodes.stream().filter(node -> node.getRole() == Topology.Role.MEDIATOR).toList());
     processes.stopNodes(localNodes);
@@ -268,7 +290,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private NodeStatus fetchStatus(NodeConfig node) throws InterruptedException {
-    boolean isLocal = localNodes.contains(node);
+    boolean isLocal = localNodes.contains(node) || node.getRole() == Topology.Role.AGENT;
     Long pid =
         isLocal
             ? processes.findAnyProcess(node.getName()).map(ProcessHandle::pid).orElse(null)

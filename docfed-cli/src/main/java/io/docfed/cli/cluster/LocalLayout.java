@@ -1,5 +1,8 @@
 package io.docfed.cli.cluster;
 
+import static io.docfed.cli.node.NodeConfig.MEDIATOR_OFFSET;
+import static io.docfed.cli.node.NodeConfig.POSTGRES_OFFSET;
+
 import com.google.common.net.HostAndPort;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
@@ -41,6 +44,7 @@ public record LocalLayout(
     @Nullable Integer viewReplicaCount,
     @Nullable Integer logNodeCount) {
   public static final int DEFAULT_PORT = 7400;
+  public static final String AGENT_NAME = "host.agent";
 
   private static final String HOST = "127.0.0.1";
   private static final int DEFAULT_LOG_NODE_COUNT = 3;
@@ -49,8 +53,7 @@ public record LocalLayout(
   /** The demo's two database servers listen between the commit log and the sources. */
   public static final int DATABASE_OFFSET = 68;
 
-  private static final int POSTGRES_OFFSET = 20;
-  private static final int MEDIATOR_OFFSET = 40;
+  private static final int AGENT_OFFSET = 59;
   private static final int LOG_OFFSET = 60;
   private static final int SOURCE_OFFSET = 70;
   private static final int PORT_COUNT = 500;
@@ -101,7 +104,7 @@ public record LocalLayout(
   }
 
   /** Returns the layout that keeps the nodes of a cluster, and adds those of further shards. */
-  static LocalLayout keepNodes(ClusterConfig config) {
+  public static LocalLayout keepNodes(ClusterConfig config) {
     return new LocalLayout(getPort(config), null, null, null, null, null, null);
   }
 
@@ -156,6 +159,26 @@ public record LocalLayout(
       }
     }
     return nodes;
+  }
+
+  /** Returns the agent of a machine. All agents have one name, and their certificates differ. */
+  public NodeConfig createAgentNode(String host) {
+    return new NodeConfig(
+        new Topology.Node(AGENT_NAME, Topology.Role.AGENT, null, 0, host, port + AGENT_OFFSET),
+        null,
+        null,
+        null);
+  }
+
+  /** Returns the ports that the placement controller may give to a node of the role. */
+  public IntStream listPorts(Topology.Role role) {
+    return switch (role) {
+      case MEDIATOR -> IntStream.range(port + MEDIATOR_OFFSET, port + AGENT_OFFSET);
+      case AGENT -> IntStream.of(port + AGENT_OFFSET);
+      case COMMIT_LOG -> IntStream.range(port + LOG_OFFSET, port + DATABASE_OFFSET);
+      case SOURCE -> IntStream.range(port + SOURCE_OFFSET, port + PORT_COUNT - MAX_VIEW_NODES);
+      case VIEW -> IntStream.range(0, MAX_VIEW_NODES).map(slot -> port + PORT_COUNT - 1 - slot);
+    };
   }
 
   /** Returns a log node. The slot counts the nodes of its role on the host, from 0. */

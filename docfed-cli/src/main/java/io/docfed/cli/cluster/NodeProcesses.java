@@ -1,11 +1,13 @@
 package io.docfed.cli.cluster;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.definition.Release;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.rpc.Topology;
@@ -36,6 +38,9 @@ import java.util.stream.Stream;
 public final class NodeProcesses {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final String PID_SUFFIX = ".pid";
+  private static final String STOPPED_SUFFIX = ".stopped";
+  private static final String FEATURE_LEVEL_SUFFIX = ".feature-level";
+  private static final String LAUNCHER_PROPERTY = "docfed.launcher";
   private static final long POLL_MILLIS = 25;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final List<String> NODE_COMMAND = List.of("io.docfed.cli.Main", "node");
@@ -84,7 +89,7 @@ public final class NodeProcesses {
   /**
    * Like {@link #findProcess}, but also finds a process that a supervisor such as systemd started.
    */
-  Optional<ProcessHandle> findAnyProcess(String nodeName) {
+  public Optional<ProcessHandle> findAnyProcess(String nodeName) {
     return findProcess(nodeName)
         .or(
             () ->
@@ -187,11 +192,66 @@ public final class NodeProcesses {
     stopProcesses(nodeNames, STOP_TIMEOUT);
   }
 
+  void stopAgent() throws InterruptedException {
+    stopProcesses(List.of(LocalLayout.AGENT_NAME), STOP_TIMEOUT);
+  }
+
+  /** Keeps the agent from restarting the nodes, until a command starts them. */
+  void markStopped(List<NodeConfig> nodes) throws IOException {
+    for (NodeConfig node : nodes) {
+      DurableFiles.writeString(getRunFile(node.getName(), STOPPED_SUFFIX), "");
+    }
+  }
+
+  /** Starts the node unless it runs or an operator has stopped it, and returns whether it did. */
+  @SuppressWarnings("try") // The lock is only held.
+  public boolean tryRestart(NodeConfig node) throws IOException {
+    try (FileChannel _ = directory.lock()) {
+      if (Files.exists(getRunFile(node.getName(), STOPPED_SUFFIX))
+          || findAnyProcess(node.getName()).isPresent()) {
+        return false;
+      }
+      startProcess(node, false);
+      return true;
+    }
+  }
+
+  /** Returns the feature level of the release that last started the node here, or 0. */
+  public int readFeatureLevel(String nodeName) throws IOException {
+    Path file = getRunFile(nodeName, FEATURE_LEVEL_SUFFIX);
+    return Files.exists(file)
+        ? Objects.requireNonNullElse(Ints.tryParse(Files.readString(file)), 0)
+        : 0;
+  }
+
+  /**
+   * Has a new process replace the agent, from the installation that its launcher now belongs to.
+   */
+  public void startAgentReplacement() throws IOException {
+    String launcher = System.getProperty(LAUNCHER_PROPERTY);
+    List<String> command = createSessionCommand();
+    command.addAll(
+        launcher == null ? List.of(getJavaPath(), NODE_COMMAND.getFirst()) : List.of(launcher));
+    command.addAll(
+        List.of(
+            "cluster",
+            "restart",
+            "--data-dir",
+            directory.path().toString(),
+            LocalLayout.AGENT_NAME));
+    createBuilder(command, LocalLayout.AGENT_NAME).start();
+  }
+
   /** Deletes the data of a node that has stopped permanently. Its log stays. */
   public void deleteNode(String nodeName) throws IOException {
     DurableFiles.deleteDirectory(directory.getNodeDirectory(nodeName));
     for (Path file :
-        List.of(getPidFile(nodeName), getLogOffsetFile(nodeName), getConfigHashFile(nodeName))) {
+        List.of(
+            getPidFile(nodeName),
+            getLogOffsetFile(nodeName),
+            getConfigHashFile(nodeName),
+            getRunFile(nodeName, STOPPED_SUFFIX),
+            getRunFile(nodeName, FEATURE_LEVEL_SUFFIX))) {
       Files.deleteIfExists(file);
     }
   }
@@ -263,7 +323,7 @@ public final class NodeProcesses {
   }
 
   /** Returns the first line of the error with which the node's last process exited, if it did. */
-  Optional<String> findExitReason(String nodeName) throws IOException {
+  public Optional<String> findExitReason(String nodeName) throws IOException {
     if (!Files.exists(directory.getLogFile(nodeName))) {
       return Optional.empty();
     }
@@ -287,12 +347,13 @@ public final class NodeProcesses {
 
   private void startProcess(NodeConfig node, boolean attached) throws IOException {
     ClusterDirectory real = getRealDirectory();
-    List<String> command = new ArrayList<>();
-    if (Files.isExecutable(SETSID)) {
-      // In its own session, a node gets no signal from the terminal that started it.
-      command.add(SETSID.toString());
+    List<String> command = createSessionCommand();
+    command.add(getJavaPath());
+    String launcher = System.getProperty(LAUNCHER_PROPERTY);
+    if (launcher != null && node.getRole() == Topology.Role.AGENT) {
+      // Symbolic links stay unresolved, because an upgrade changes their target.
+      command.add("-D" + LAUNCHER_PROPERTY + "=" + Path.of(launcher).toAbsolutePath());
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-Djava.library.path=" + JvmOptions.extractRocksDbLibrary(real));
     command.addAll(JvmOptions.listOptions(node, config, real.listLocalNodes(config).size()));
     command.addAll(listNodeArguments(node.getName()));
@@ -300,6 +361,29 @@ public final class NodeProcesses {
       command.add("--exit-on-end-of-input");
     }
     Path logFile = directory.getLogFile(node.getName());
+    ProcessBuilder builder = createBuilder(command, node.getName());
+    Files.deleteIfExists(getRunFile(node.getName(), STOPPED_SUFFIX));
+    Files.writeString(
+        getRunFile(node.getName(), FEATURE_LEVEL_SUFFIX), Integer.toString(Release.FEATURE_LEVEL));
+    Files.writeString(getConfigHashFile(node.getName()), config.computeFingerprint(node));
+    Files.writeString(getLogOffsetFile(node.getName()), Long.toString(logFile.toFile().length()));
+    Files.writeString(getPidFile(node.getName()), "");
+    Process process = builder.start();
+    children.put(node.getName(), process);
+    Files.writeString(getPidFile(node.getName()), process.pid() + "\n");
+  }
+
+  /** In its own session, a process gets no signal from the terminal that started it. */
+  private static List<String> createSessionCommand() {
+    return Files.isExecutable(SETSID) ? Lists.newArrayList(SETSID.toString()) : new ArrayList<>();
+  }
+
+  private static String getJavaPath() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
+  private ProcessBuilder createBuilder(List<String> command, String nodeName) throws IOException {
+    Path logFile = directory.getLogFile(nodeName);
     DurableFiles.createPrivateDirectory(logFile.resolveSibling(""));
     ProcessBuilder builder =
         new ProcessBuilder(command)
@@ -308,12 +392,11 @@ public final class NodeProcesses {
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     // glibc keeps freed memory in up to 8 arenas for each core, in each of the many processes.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
-    Files.writeString(getConfigHashFile(node.getName()), config.computeFingerprint(node));
-    Files.writeString(getLogOffsetFile(node.getName()), Long.toString(logFile.toFile().length()));
-    Files.writeString(getPidFile(node.getName()), "");
-    Process process = builder.start();
-    children.put(node.getName(), process);
-    Files.writeString(getPidFile(node.getName()), process.pid() + "\n");
+    return builder;
+  }
+
+  private Path getRunFile(String nodeName, String suffix) {
+    return directory.getRunDirectory().resolve(nodeName + suffix);
   }
 
   private List<String> listNodeArguments(String nodeName) throws IOException {

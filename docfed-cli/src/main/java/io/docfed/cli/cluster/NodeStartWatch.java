@@ -1,6 +1,7 @@
 package io.docfed.cli.cluster;
 
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.PlacementFile;
 import io.docfed.model.Deadline;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,10 +33,14 @@ final class NodeStartWatch {
       Thread.sleep(POLL_INTERVAL);
       for (NodeStatus status : cluster.fetchStatuses(starting)) {
         NodeConfig node = status.node();
-        if (status.pid() == null) {
+        // The agent stops the nodes that were replaced while this machine was down.
+        boolean isRetired =
+            PlacementFile.read(cluster.getDirectory().path()).removed().contains(node.node());
+        if (status.pid() == null && !isRetired) {
           throw cluster.getProcesses().createExitError(node.getName());
         }
-        if (status.isReady()
+        if (isRetired
+            || status.isReady()
             || (status.code() != null
                 && deadlinesByNode
                     .computeIfAbsent(node, _ -> Deadline.after(TIME_AFTER_FIRST_ANSWER))

@@ -30,6 +30,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory.open(dataDirectory.getPath()).tryRefreshPlacement();
     try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
       if (shouldWait) {
         cluster.waitUntilReady(cluster.getConfig().nodes(), new Progress("Waiting"));

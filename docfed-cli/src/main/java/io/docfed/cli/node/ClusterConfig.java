@@ -116,7 +116,7 @@ public record ClusterConfig(
                       source.replicaCount());
             });
     Topology topology =
-        new Topology(Lists.transform(readNodes(root.get("nodes"), sharded), NodeConfig::node));
+        new Topology(Lists.transform(readNodes(file, root, sharded), NodeConfig::node));
     checkShardsHaveNodes(root.get("nodes"), topology, sharded);
     Federation placed =
         FederationLoader.applyPlacement(
@@ -128,7 +128,7 @@ public record ClusterConfig(
   }
 
   private static ClusterConfig create(Path file, ConfigNode root, @Nullable ClusterFiles files) {
-    List<NodeConfig> nodes = readNodes(root.get("nodes"), null);
+    List<NodeConfig> nodes = readNodes(file, root, null);
     long logCount =
         nodes.stream().filter(node -> node.getRole() == Topology.Role.COMMIT_LOG).count();
     if (!MemberChange.MEMBER_COUNTS.contains((int) logCount)) {
@@ -198,6 +198,22 @@ public record ClusterConfig(
         tls,
         mediatorSettings,
         baseDirectory);
+  }
+
+  /**
+   * Returns this configuration with the learners and {@code agent}, for the code that runs their
+   * processes. No client may use its topology.
+   */
+  public ClusterConfig withAuxiliaryNodes(NodeConfig agent) {
+    List<NodeConfig> all = new ArrayList<>(nodes);
+    for (Topology.Node learner : PlacementFile.read(baseDirectory).learners()) {
+      if (nodes.stream().noneMatch(node -> node.getName().equals(learner.name()))) {
+        all.add(NodeConfig.createLike(learner, nodes));
+      }
+    }
+    all.add(agent);
+    return new ClusterConfig(
+        files, all, secretFile, adminTokenHash, tls, mediatorSettings, baseDirectory);
   }
 
   /** Returns the federation with the ranges that an operator added only to the cluster file. */
@@ -331,7 +347,9 @@ public record ClusterConfig(
     return new MediatorClient(getUrl(mediator), token, listTrustedCertificates());
   }
 
-  private static List<NodeConfig> readNodes(ConfigNode section, @Nullable Federation federation) {
+  private static List<NodeConfig> readNodes(
+      Path file, ConfigNode root, @Nullable Federation federation) {
+    ConfigNode section = root.get("nodes");
     List<NodeConfig> nodes = new ArrayList<>();
     Map<HostAndPort, String> namesByAddress = new HashMap<>();
     section
@@ -347,7 +365,7 @@ public record ClusterConfig(
               }
               nodes.add(node);
             });
-    return List.copyOf(nodes);
+    return PlacementFile.read(file.resolveSibling("")).applyTo(nodes, federation);
   }
 
   private static void checkShardsHaveNodes(

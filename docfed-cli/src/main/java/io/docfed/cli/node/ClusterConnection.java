@@ -116,6 +116,10 @@ public final class ClusterConnection implements AutoCloseable {
                       ? "catching up with the other commit-log nodes"
                       : status.reason());
         }
+        case AGENT -> {
+          var _ = AgentCalls.fetchReport(getPeer(node), deadline);
+          yield Readiness.READY;
+        }
         case VIEW ->
             ViewHostStatus.fetch(getPeer(node), deadline).isReady()
                 ? Readiness.READY

@@ -10,6 +10,7 @@ import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,6 +28,10 @@ public record NodeConfig(
     @Nullable HostAndPort http,
     @Nullable HostAndPort postgres,
     @Nullable String heap) {
+  /** The distances of a mediator's other ports from its HTTP port, unless a file gives them. */
+  public static final int POSTGRES_OFFSET = 20;
+
+  public static final int MEDIATOR_OFFSET = 40;
   public static final Pattern HEAP_SIZE = Pattern.compile("[1-9]\\d{0,6}[mMgG]");
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,99}");
@@ -52,6 +57,35 @@ public record NodeConfig(
     return Stream.of(Stream.of(getAddress()), Stream.ofNullable(http), Stream.ofNullable(postgres))
         .flatMap(Function.identity())
         .toList();
+  }
+
+  /**
+   * Returns a node that the controller has placed, with the heap of a similar one in {@code
+   * listed}.
+   */
+  static NodeConfig createLike(Topology.Node node, List<NodeConfig> listed) {
+    String heap =
+        listed.stream()
+            .filter(
+                other ->
+                    other.getRole() == node.role()
+                        && Objects.equals(other.node.source(), node.source()))
+            .findFirst()
+            .map(NodeConfig::heap)
+            .orElse(null);
+    return node.role() == Topology.Role.MEDIATOR
+        ? new NodeConfig(
+            node,
+            HostAndPort.fromParts(node.host(), node.port() - MEDIATOR_OFFSET),
+            HostAndPort.fromParts(node.host(), node.port() - MEDIATOR_OFFSET + POSTGRES_OFFSET),
+            heap)
+        : new NodeConfig(node, null, null, heap);
+  }
+
+  /** Returns false for a source node whose shard the federation lacks. */
+  static boolean hasShard(Federation federation, Topology.Node node) {
+    Source source = node.source() == null ? null : federation.findSource(node.source());
+    return node.source() == null || (source != null && node.shardIndex() < source.getShardCount());
   }
 
   public NodeConfig withHeap(@Nullable String newHeap) {
@@ -87,7 +121,7 @@ public record NodeConfig(
     switch (role) {
       case MEDIATOR -> entry.checkKeys("role", "address", "heap", "http", "postgres").get("http");
       case VIEW -> entry.checkKeys("role", "address", "heap", "shard");
-      case COMMIT_LOG -> entry.checkKeys("role", "address", "heap");
+      case COMMIT_LOG, AGENT -> entry.checkKeys("role", "address", "heap");
       case SOURCE -> entry.checkKeys("role", "address", "heap", "source", "shard");
     }
     String sourceName = role == Topology.Role.SOURCE ? entry.get("source").asString() : null;
@@ -110,7 +144,7 @@ public record NodeConfig(
 
   public static Topology.Role readRole(ConfigNode node) {
     return Stream.of(Topology.Role.values())
-        .filter(role -> formatRole(role).equals(node.asString()))
+        .filter(role -> role != Topology.Role.AGENT && formatRole(role).equals(node.asString()))
         .findFirst()
         .orElseThrow(
             () ->

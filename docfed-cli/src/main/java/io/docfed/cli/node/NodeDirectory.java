@@ -97,8 +97,10 @@ public final class NodeDirectory implements AutoCloseable {
                 ? node.getName()
                 : sourceName + ", shard " + node.node().shardIndex());
     // Without a federation file, the definition alone decides which ids the shard has.
+    boolean knowsShard =
+        config.files() != null && NodeConfig.hasShard(config.federation(), node.node());
     String identity =
-        sourceName == null || config.files() == null
+        sourceName == null || !knowsShard
             ? shortIdentity
             : name
                 + sourceName
@@ -107,7 +109,7 @@ public final class NodeDirectory implements AutoCloseable {
     String stored = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8).strip() : "";
     if (stored.equals(identity)
         || stored.equals(shortIdentity)
-        || (config.files() == null && stored.startsWith(identity + " of "))) {
+        || (!knowsShard && stored.startsWith(identity + " of "))) {
       return;
     }
     // Mediators and view nodes keep nothing whose meaning depends on the node's name.

@@ -106,6 +106,7 @@ public final class RunningNode implements AutoCloseable {
         new DefinitionHost.Bootstrap(
             node.getName(), config.getLocalSettings(), credentials, SourceRecords::checkFits);
     return switch (node.getRole()) {
+      case AGENT -> throw new IllegalArgumentException("an agent runs no service");
       case COMMIT_LOG -> {
         CommitLogSupervisor log =
             new CommitLogSupervisor(

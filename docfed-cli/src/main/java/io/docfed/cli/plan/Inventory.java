@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -21,16 +21,23 @@ import java.util.stream.Collectors;
  */
 record Inventory(List<Host> hosts, Map<Source, ResourceDemand> demands, RangePolicy rangePolicy) {
   private static final DataType WEIGHT_TYPE = DataType.decimal(18, 3);
-  private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.:-]{0,252}");
+  private static final int MIN_TOLERANT_SITE_COUNT = 3;
 
   /**
    * A machine.
    *
-   * @param roles none for a standby machine, which gets a directory and a certificate for later
+   * @param site empty if the hosts have no sites
+   * @param isSpare whether it gets no node now, and later those of failed machines
    * @param capacity relative to the other machines of its pool
    * @param sources those that it is reserved for. If empty, it runs any that no host names
    */
-  record Host(String name, Set<Topology.Role> roles, double capacity, Set<Source> sources) {}
+  record Host(
+      String name,
+      String site,
+      Set<Topology.Role> roles,
+      double capacity,
+      Set<Source> sources,
+      boolean isSpare) {}
 
   /** Machines that run the same sources, and are balanced among themselves. */
   record Pool(List<Host> hosts, List<Source> sources) {}
@@ -53,11 +60,9 @@ record Inventory(List<Host> hosts, Map<Source, ResourceDemand> demands, RangePol
   }
 
   static Inventory read(ConfigNode root, Federation federation) {
-    root.checkKeys("hosts", "sources", "largest_id", "newest_replicas");
-    List<Host> hosts =
-        root.get("hosts").asMap().entrySet().stream()
-            .map(entry -> readHost(entry.getKey(), entry.getValue(), federation))
-            .toList();
+    root.checkKeys("hosts", "sources", "largest_id", "newest_replicas", "repair");
+    List<Host> hosts = readHosts(root, federation);
+    var _ = HostsFile.readRepairSettings(root);
     Map<Source, ResourceDemand> weights = new LinkedHashMap<>();
     root.getMap("sources")
         .forEach(
@@ -94,7 +99,55 @@ record Inventory(List<Host> hosts, Map<Source, ResourceDemand> demands, RangePol
                     : "all hosts that name " + source + " must have the same list of sources");
       }
     }
+    inventory.checkSites(root.get("hosts"));
+    for (Host host : hosts) {
+      for (Source source : host.sources()) {
+        if (inventory.listHosts(Topology.Role.SOURCE).stream()
+            .noneMatch(other -> other.sources().contains(source))) {
+          throw root.get("hosts")
+              .get(host.name())
+              .createError(
+                  "only spare hosts name " + source + ", which would run on the shared ones");
+        }
+      }
+    }
     return inventory;
+  }
+
+  static List<Host> readHosts(ConfigNode root, Federation federation) {
+    return root.get("hosts").asMap().entrySet().stream()
+        .map(entry -> readHost(entry.getKey(), entry.getValue(), federation))
+        .toList();
+  }
+
+  /**
+   * With three sites or more, the loss of one must leave the commit log a majority, and a mediator.
+   */
+  private void checkSites(ConfigNode section) {
+    Set<String> sites =
+        hosts.stream().map(Host::site).collect(Collectors.toCollection(TreeSet::new));
+    if (sites.size() > 1 && sites.contains("")) {
+      throw section.createError("either all hosts have a site, or none");
+    }
+    if (sites.size() < MIN_TOLERANT_SITE_COUNT) {
+      return;
+    }
+    List<Host> logHosts = listHosts(Topology.Role.COMMIT_LOG);
+    for (String site : sites) {
+      if (2 * logHosts.stream().filter(host -> host.site().equals(site)).count()
+          > logHosts.size()) {
+        throw section.createError(
+            "site "
+                + site
+                + " has most of the hosts with the role commit-log, so its loss would stop the cluster");
+      }
+      if (listHosts(Topology.Role.MEDIATOR).stream().allMatch(host -> host.site().equals(site))) {
+        throw section.createError(
+            "site "
+                + site
+                + " has all hosts with the role mediator, so its loss would stop the cluster");
+      }
+    }
   }
 
   List<Pool> listPools() {
@@ -120,15 +173,15 @@ record Inventory(List<Host> hosts, Map<Source, ResourceDemand> demands, RangePol
   }
 
   List<Host> listHosts(Topology.Role role) {
-    return hosts.stream().filter(host -> host.roles().contains(role)).toList();
+    return hosts.stream().filter(host -> !host.isSpare() && host.roles().contains(role)).toList();
   }
 
   private static Host readHost(String name, ConfigNode entry, Federation federation) {
-    if (!HOST_NAME.matcher(name).matches()) {
+    if (!HostsFile.HOST_NAME.matcher(name).matches()) {
       throw entry.createError("expected a host name or an IP address");
     }
     Set<Topology.Role> roles =
-        entry.checkKeys("roles", "capacity", "sources", "spare").getList("roles").stream()
+        entry.checkKeys("roles", "capacity", "sources", "spare", "site").getList("roles").stream()
             .map(NodeConfig::readRole)
             .collect(Collectors.toSet());
     Set<Source> sources =
@@ -140,11 +193,11 @@ record Inventory(List<Host> hosts, Map<Source, ResourceDemand> demands, RangePol
     }
     return new Host(
         name,
-        entry.find("spare").map(ConfigNode::asBoolean).orElse(false)
-            ? Set.of()
-            : roles.isEmpty() ? Set.of(Topology.Role.SOURCE) : roles,
+        entry.find("site").map(ConfigNode::asString).orElse(""),
+        roles.isEmpty() ? Set.of(Topology.Role.SOURCE) : roles,
         entry.find("capacity").map(Inventory::readWeight).orElse(1.0),
-        sources);
+        sources,
+        entry.find("spare").map(ConfigNode::asBoolean).orElse(false));
   }
 
   private static double readWeight(ConfigNode node) {

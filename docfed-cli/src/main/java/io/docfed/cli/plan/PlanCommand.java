@@ -1,11 +1,19 @@
 package io.docfed.cli.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.HeapOptions;
 import io.docfed.cli.cluster.LocalLayout;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.definition.placement.NodeGroup;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
@@ -19,12 +27,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +127,7 @@ public final class PlanCommand implements Callable<Integer> {
     Placement placement = Placement.compute(federation, inventory);
     List<NodeConfig> nodes = createNodes(inventory, placement, layout);
     writeDirectories(inventory, ClusterConfig.formatPlacement(placement.federation(), nodes));
+    warnOfSingleSites(inventory, nodes);
     System.out.printf("%-24s %5s %5s  %s%n", "HOST", "SIZE", "LOAD", "NODES");
     for (Inventory.Host host : inventory.hosts()) {
       Inventory.ResourceDemand used =
@@ -137,6 +149,31 @@ public final class PlanCommand implements Callable<Integer> {
         nodes.size(),
         outputDirectory.resolve("hosts/HOST"));
     return 0;
+  }
+
+  private static void warnOfSingleSites(Inventory inventory, List<NodeConfig> nodes) {
+    Map<String, String> sitesByHost =
+        inventory.hosts().stream()
+            .collect(Collectors.toMap(Inventory.Host::name, Inventory.Host::site));
+    if (Set.copyOf(sitesByHost.values()).size() == 1) {
+      return;
+    }
+    Multimaps.index(nodes, node -> NodeGroup.of(node.node()))
+        .asMap()
+        .forEach(
+            (group, members) -> {
+              Set<String> sites =
+                  members.stream()
+                      .map(node -> requireNonNull(sitesByHost.get(node.node().host())))
+                      .collect(Collectors.toSet());
+              if (sites.size() == 1) {
+                System.err.println(
+                    "warning: site "
+                        + Iterables.getOnlyElement(sites)
+                        + " has all nodes of "
+                        + group);
+              }
+            });
   }
 
   /** Each replica of an external store needs a database, which only the administrator can add. */
@@ -183,16 +220,30 @@ public final class PlanCommand implements Callable<Integer> {
     int shardCount = Math.max(1, hosts.size() / replicas);
     int firstReplicas = hosts.size() - (shardCount - 1) * replicas;
     List<NodeConfig> nodes = new ArrayList<>();
+    List<Inventory.Host> remaining = new ArrayList<>(hosts);
     for (int shard = 0; shard < shardCount; shard++) {
+      Multiset<String> usedSites = HashMultiset.create();
       for (int replica = 0; replica < (shard == 0 ? firstReplicas : replicas); replica++) {
-        nodes.add(layout.createViewNode(shard, replica, hosts.get(nodes.size()).name(), 0));
+        // The site with the most hosts left goes first, so that the last shard still has a choice.
+        List<String> remainingSites = Lists.transform(remaining, Inventory.Host::site);
+        Inventory.Host host =
+            Collections.min(
+                remaining,
+                Comparator.<Inventory.Host>comparingInt(
+                        candidate -> usedSites.count(candidate.site()))
+                    .thenComparingInt(
+                        candidate -> -Collections.frequency(remainingSites, candidate.site())));
+        remaining.remove(host);
+        usedSites.add(host.site());
+        nodes.add(layout.createViewNode(shard, replica, host.name(), 0));
       }
     }
     return nodes;
   }
 
   /**
-   * Writes one directory for each host, and one without nodes that holds the administrator's token.
+   * Writes one directory for each host, and one without nodes that holds the administrator's token
+   * and the authority's key.
    */
   private void writeDirectories(Inventory inventory, String placementText)
       throws IOException, GeneralSecurityException {
@@ -206,7 +257,7 @@ public final class PlanCommand implements Callable<Integer> {
             + placementText;
     String federationText = Files.readString(federationFile);
     Map<Path, String> hostsByPath =
-        new LinkedHashMap<>(Map.of(outputDirectory.resolve(CLIENT), CLIENT + ".invalid"));
+        new LinkedHashMap<>(Map.of(outputDirectory.resolve(CLIENT), ClusterDirectory.CLIENT_HOST));
     inventory
         .hosts()
         .forEach(
@@ -226,9 +277,13 @@ public final class PlanCommand implements Callable<Integer> {
         DurableFiles.writeString(path.resolve("host.pem"), issued.certificate());
         DurableFiles.writeString(path.resolve("host.key"), issued.privateKey());
       }
+      DurableFiles.writeString(directory.getHostsFile(), Files.readString(hostsFile));
       directory.writeConfig(clusterText, federationText);
     }
-    DurableFiles.writeString(
-        new ClusterDirectory(outputDirectory.resolve(CLIENT)).getAdminTokenFile(), token + "\n");
+    ClusterDirectory client = new ClusterDirectory(outputDirectory.resolve(CLIENT));
+    DurableFiles.writeString(client.getAdminTokenFile(), token + "\n");
+    if (authority != null) {
+      DurableFiles.writeString(client.getAuthorityKeyFile(), authority.getPrivateKey());
+    }
   }
 }

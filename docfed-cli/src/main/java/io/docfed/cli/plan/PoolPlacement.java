@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
  *
  * <p>Every shard adds a call to the searches that use its source, so the plan has the fewest shards
  * that leave no machine much above the mean in size or load. Replicas are placed largest first,
- * each on the machine that is then least used and has no other replica of that shard.
+ * each on the machine that is then least used and has no other replica of that shard, in the site
+ * that has the fewest.
  *
  * @param shardHosts for each source, the machines of each of its shards
  * @param utilization of each machine, as a multiple of its fair share
@@ -163,8 +164,12 @@ record PoolPlacement(
         Host host =
             Collections.min(
                 candidates,
-                Comparator.comparingDouble(
-                    candidate -> utilizationAfter.apply(candidate).getMax()));
+                Comparator.<Host>comparingLong(
+                        candidate ->
+                            chosen.stream()
+                                .filter(other -> other.site().equals(candidate.site()))
+                                .count())
+                    .thenComparingDouble(candidate -> utilizationAfter.apply(candidate).getMax()));
         candidates.remove(host);
         utilization.put(host, utilizationAfter.apply(host));
         chosen.add(host);

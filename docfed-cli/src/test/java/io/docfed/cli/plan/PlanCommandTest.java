@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.docfed.cli.Main;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.NodeConfig;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
@@ -219,6 +220,43 @@ class PlanCommandTest {
         .extracting(node -> node.node().shardIndex())
         .containsExactly(0, 0, 0, 1, 1);
     assertThat(config.nodes()).filteredOn(node -> node.node().host().startsWith("view")).hasSize(5);
+  }
+
+  @Test
+  void spreadsEveryShardOverSites() throws IOException {
+    String hosts =
+        "hosts:\n"
+            + IntStream.range(0, 12)
+                .mapToObj(
+                    i ->
+                        "  host-%d: {site: site-%d, roles: [source%s]}\n"
+                            .formatted(
+                                i,
+                                i / 4,
+                                i % 4 == 0 ? ", commit-log, mediator" : i % 4 == 1 ? "" : ", view"))
+                .collect(Collectors.joining());
+    ClusterConfig config = writePlan(FEDERATION_FILE, hosts).loadConfig();
+
+    for (NodeConfig node : config.nodes()) {
+      assertThat(config.listGroup(node))
+          .hasSizeGreaterThan(1)
+          .extracting(peer -> Integer.parseInt(peer.node().host().substring("host-".length())) / 4)
+          .doesNotHaveDuplicates();
+    }
+    Federation federation = FederationLoader.load(FEDERATION_FILE);
+    assertThatThrownBy(
+            () ->
+                Inventory.read(
+                    ConfigNode.parse(
+                        "hosts", hosts.replace("host-4: {site: site-1", "host-4: {site: site-0")),
+                    federation))
+        .hasMessageContaining("site site-0 has most of the hosts with the role commit-log");
+    assertThatThrownBy(
+            () ->
+                Inventory.read(
+                    ConfigNode.parse("hosts", hosts.replace("host-5: {site: site-1,", "host-5: {")),
+                    federation))
+        .hasMessageContaining("either all hosts have a site, or none");
   }
 
   private ClusterDirectory writePlan() throws IOException {

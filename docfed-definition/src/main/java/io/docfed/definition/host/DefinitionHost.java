@@ -9,6 +9,9 @@ import io.docfed.definition.ClusterFiles;
 import io.docfed.definition.DefinitionLog;
 import io.docfed.definition.LocalSettings;
 import io.docfed.definition.NodeDefinition;
+import io.docfed.definition.Release;
+import io.docfed.definition.placement.PlacementLog;
+import io.docfed.definition.placement.PlacementState;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -24,6 +27,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,12 +170,16 @@ public final class DefinitionHost implements AutoCloseable {
   }
 
   /** Skips the versions between the node's and the newest. */
-  private NodeDefinition readActive() {
+  private NodeDefinition readActive() throws IOException {
     NodeDefinition known = active;
+    if (known == null) {
+      checkFeatureLevel();
+    }
     if (known != null
         && known.getVersion()
             == definitions.getCommitLog().readHead(lifetime).definitionVersion()) {
-      return known;
+      active = addOwnLearner(known);
+      return active;
     }
     ClusterFiles files = bootstrap.settings().files();
     ClusterDefinition definition =
@@ -190,9 +198,36 @@ public final class DefinitionHost implements AutoCloseable {
           "The federation file differs from version {} of the cluster definition, which this node runs. An edit takes effect with `docfed cluster apply`",
           definition.version());
     }
-    NodeDefinition resolved = resolve(definition);
-    active = resolved;
-    return resolved;
+    active = addOwnLearner(resolve(definition));
+    return active;
+  }
+
+  private void checkFeatureLevel() throws IOException {
+    PlacementState placement = new PlacementLog(definitions.getCommitLog()).findState(lifetime);
+    String problem =
+        placement == null ? null : Release.findIncompatibility(placement.rollout().featureLevel());
+    if (problem != null) {
+      throw new IOException(problem);
+    }
+  }
+
+  /** A learner runs under the active definition, and is in no topology but its own. */
+  private NodeDefinition addOwnLearner(NodeDefinition definition) {
+    if (definition.runsNode(bootstrap.nodeName())) {
+      return definition;
+    }
+    Topology.Node own = bootstrap.getNode();
+    PlacementState placement = new PlacementLog(definitions.getCommitLog()).findState(lifetime);
+    if (placement == null
+        || !placement.listLearners().contains(own)
+        || !definition.definition().hasShardOf(own)) {
+      return definition;
+    }
+    return new NodeDefinition(
+        definition.definition(),
+        definition.federation(),
+        new Topology(
+            Stream.concat(definition.topology().nodes().stream(), Stream.of(own)).toList()));
   }
 
   /** Stops following, and returns once the role's methods no longer run. */

@@ -12,10 +12,13 @@ import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.constructor.SafeConstructor;
@@ -34,6 +37,7 @@ import org.yaml.snakeyaml.nodes.Tag;
  */
 public final class ConfigNode {
   private static final int MAX_DEPTH = 50;
+  private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5}) ?([smh])");
 
   private final String fileName;
   private final String path;
@@ -205,6 +209,14 @@ public final class ConfigNode {
       throw createError(value + " is not in " + min + ".." + max);
     }
     return (int) value;
+  }
+
+  public Duration asDuration() {
+    Matcher matcher = DURATION.matcher(asString());
+    if (!matcher.matches()) {
+      throw createError("expected a duration of at least 1s, such as 5s, 10m or 2h");
+    }
+    return Duration.parse("PT" + matcher.group(1) + matcher.group(2));
   }
 
   /** Returns the stored value that a scalar spells. */

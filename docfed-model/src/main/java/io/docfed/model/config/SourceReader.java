@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,6 @@ final class SourceReader {
   };
 
   private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_-]{0,47}");
-  private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5}) ?([smh])");
   private static final Duration DEFAULT_MAX_STALENESS = Duration.ofSeconds(5);
 
   private final Schema schema;
@@ -155,15 +153,7 @@ final class SourceReader {
     }
     return new CaptureConfig(
         new StoreConfig(store.type(), List.of(), List.of(), store.options()),
-        find("max_staleness").map(SourceReader::readDuration).orElse(DEFAULT_MAX_STALENESS));
-  }
-
-  private static Duration readDuration(ConfigNode node) {
-    Matcher matcher = DURATION.matcher(node.asString());
-    if (!matcher.matches()) {
-      throw node.createError("expected a duration of at least 1s, such as 5s, 10m or 2h");
-    }
-    return Duration.parse("PT" + matcher.group(1) + matcher.group(2));
+        find("max_staleness").map(ConfigNode::asDuration).orElse(DEFAULT_MAX_STALENESS));
   }
 
   private Optional<ConfigNode> find(String key) {

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up HTTP connections, and holds what they share. */
@@ -30,13 +31,13 @@ public final class HttpProtocol {
   /** Counts the bytes of incomplete buffered bodies, by user name. */
   final Multiset<String> incompleteBodyBytes = ConcurrentHashMultiset.create();
 
-  private final @Nullable SslContext tls;
+  private final @Nullable Supplier<SslContext> tls;
 
   public HttpProtocol(
       List<Route> routes,
       Authenticator authenticator,
       RequestTracker tracker,
-      @Nullable SslContext tls) {
+      @Nullable Supplier<SslContext> tls) {
     this.router = new Router(routes);
     this.authenticator = authenticator;
     this.tracker = tracker;

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the input into messages, and handles the requests that precede a session. */
@@ -127,7 +128,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
       throw new PostgresException(
           PostgresException.PROTOCOL_VIOLATION, "unexpected data around a request for encryption");
     }
-    SslContext tls = code == TLS_REQUEST ? protocol.tls : null;
+    Supplier<SslContext> tls = code == TLS_REQUEST ? protocol.tls : null;
     ClientOutput.write(
         context.channel(), List.of(Unpooled.copiedBuffer(tls == null ? "N" : "S", UTF_8)), _ -> {});
     if (tls != null) {

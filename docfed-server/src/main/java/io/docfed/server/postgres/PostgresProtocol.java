@@ -30,7 +30,7 @@ public final class PostgresProtocol {
   final QueryService queries;
   final Authenticator authenticator;
   final RequestTracker tracker;
-  final @Nullable SslContext tls;
+  final @Nullable Supplier<SslContext> tls;
   final BufferPool buffers = new BufferPool();
   final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
   private final Map<Long, Runnable> cancellersByKey = new ConcurrentHashMap<>();
@@ -40,7 +40,7 @@ public final class PostgresProtocol {
       QueryService queries,
       Authenticator authenticator,
       RequestTracker tracker,
-      @Nullable SslContext tls) {
+      @Nullable Supplier<SslContext> tls) {
     this.schema = schema;
     this.queries = queries;
     this.authenticator = authenticator;

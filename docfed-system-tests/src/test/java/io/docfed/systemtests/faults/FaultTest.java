@@ -2,9 +2,7 @@ package io.docfed.systemtests.faults;
 
 import io.docfed.systemtests.fixture.Commands;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -53,14 +51,7 @@ class FaultTest {
             faultTarget);
     // PostgreSQL runs as another user.
     Commands.runChecked("chmod", "a+x", directory.toString());
-    List<String> command = new ArrayList<>(VirtualNetwork.ISOLATION_COMMAND);
-    Commands.Result probe =
-        Commands.runCommand(
-            new ProcessBuilder(Stream.concat(command.stream(), Stream.of("true")).toList()));
-    Assumptions.assumeTrue(
-        probe.exitCode() == 0, "no permission to create namespaces: " + probe.standardError());
-    command.addAll(Commands.createJavaCommand(List.of(), FaultRun.class, arguments));
-    Commands.Result result = Commands.runCommand(new ProcessBuilder(command));
+    Commands.Result result = VirtualNetwork.runIsolated(FaultRun.class, arguments);
     Assumptions.assumeFalse(
         result.exitCode() == FaultRun.UNSUPPORTED_EXIT_CODE,
         "the kernel lacks CONFIG_INET_DIAG_DESTROY, which resets a connection");

@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 
 /**
  * One network namespace for each node, joined by a bridge in this process's namespace.
@@ -44,6 +46,21 @@ final class VirtualNetwork {
     }
     Commands.runChecked(
         "sh", "-ec", "ip link add eth0 type bridge; " + formatInterfaceSetup(OWN_HOST));
+  }
+
+  /**
+   * Runs a main class under {@link #ISOLATION_COMMAND}. Skips the test if that is not permitted.
+   */
+  static Commands.Result runIsolated(Class<?> mainClass, List<String> arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(ISOLATION_COMMAND);
+    Commands.Result probe =
+        Commands.runCommand(
+            new ProcessBuilder(Stream.concat(command.stream(), Stream.of("true")).toList()));
+    Assumptions.assumeTrue(
+        probe.exitCode() == 0, "no permission to create namespaces: " + probe.standardError());
+    command.addAll(Commands.createJavaCommand(List.of(), mainClass, arguments));
+    return Commands.runCommand(new ProcessBuilder(command));
   }
 
   void addNodes(List<ClusterFile.Node> nodes) throws IOException, InterruptedException {

@@ -1,0 +1,195 @@
+package io.docfed.cli.agent;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.cli.cluster.ClusterDirectory;
+import io.docfed.cli.node.AgentCalls;
+import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.ClusterConnection;
+import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.PlacementFile;
+import io.docfed.cli.plan.HostsFile;
+import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.DefinitionLog;
+import io.docfed.definition.StoredJson;
+import io.docfed.definition.placement.AgentReport;
+import io.docfed.definition.placement.PlacementLog;
+import io.docfed.definition.placement.PlacementState;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.rpc.Routes;
+import io.docfed.rpc.RpcServer;
+import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The agent of one machine. One thread follows the placement and supervises the nodes, which
+ * outlive the agent, and another runs the controller or watches the agent that does.
+ */
+public final class HostAgent {
+  private static final Logger LOG = LoggerFactory.getLogger(HostAgent.class);
+  private static final Duration ROUND_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration LOG_TIMEOUT = Duration.ofSeconds(3);
+
+  /** An agent whose disk or lock holds up its rounds for this long counts as down. */
+  private static final Duration REPORT_LIFETIME = Duration.ofSeconds(30);
+
+  private record TimedReport(AgentReport report, Deadline expiry) {}
+
+  private interface Round {
+    /** Returns whether the next round should follow at once. */
+    boolean run() throws IOException, InterruptedException;
+  }
+
+  private final ClusterDirectory directory;
+  private final ClusterConnection connection;
+  private final DefinitionLog definitions;
+  private final NodeSupervisor supervisor;
+  private final ControllerDriver controller;
+  private volatile ClusterConfig config;
+  private volatile @Nullable TimedReport lastReport;
+  private List<Object> loadedState = List.of();
+  private @Nullable ClusterDefinition followedVersion;
+
+  private HostAgent(ClusterDirectory directory, String hostName) throws IOException {
+    this.directory = directory;
+    config = directory.loadWrittenConfig();
+    connection = new ClusterConnection(config);
+    Transport transport = connection.getTransport();
+    definitions =
+        new DefinitionLog(CommitLogs.connectWithoutFederation(config.getTopology(), transport));
+    supervisor = new NodeSupervisor(directory, hostName, this::isServing);
+    controller =
+        new ControllerDriver(
+            hostName,
+            transport,
+            definitions,
+            () -> new ClusterObserver(config, transport, definitions));
+  }
+
+  /** Runs until the process ends. Its port keeps a second agent of this machine from starting. */
+  @SuppressWarnings("try") // The server is only held.
+  public static void run(ClusterDirectory directory, NodeConfig node)
+      throws IOException, InterruptedException {
+    HostAgent agent = new HostAgent(directory, node.node().host());
+    Routes routes =
+        new Routes()
+            .addInline(
+                AgentCalls.REPORT_METHOD,
+                call -> call.respond(StoredJson.encode(agent.getReport())));
+    HostCertificateFile.addRoutes(routes, agent.config.tls());
+    try (RpcServer _ = agent.connection.getTransport().listen(node.node(), routes)) {
+      LOG.info(
+          "The agent of {} started with pid {}", node.node().host(), ProcessHandle.current().pid());
+      Thread.ofPlatform()
+          .daemon()
+          .name("controller")
+          .start(() -> repeatRound(agent.controller::runRound));
+      repeatRound(agent::superviseNodes);
+    }
+  }
+
+  private static void repeatRound(Round round) {
+    String lastFailure = "";
+    while (true) {
+      boolean isUrgent = false;
+      try {
+        isUrgent = round.run();
+        lastFailure = "";
+      } catch (IOException | RuntimeException e) {
+        if (!e.toString().equals(lastFailure)) {
+          LOG.warn(
+              "A round failed, and is repeated: {}",
+              e.getMessage(),
+              e instanceof DocfedException ? null : e);
+        }
+        lastFailure = e.toString();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return;
+      }
+      if (!isUrgent) {
+        Uninterruptibles.sleepUninterruptibly(ROUND_INTERVAL);
+      }
+    }
+  }
+
+  private AgentReport getReport() {
+    TimedReport last = lastReport;
+    if (last == null || last.expiry().isExpired()) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_UNREACHABLE, "the agent has not inspected its nodes lately");
+    }
+    return last.report().withController(controller.isControlling(), controller.getProblems());
+  }
+
+  /** The nodes are supervised also while the commit log, which is among them, is down. */
+  private boolean superviseNodes() throws IOException {
+    PlacementState placement = null;
+    try {
+      placement = followPlacement();
+    } catch (DocfedException e) {
+      LOG.debug("Cannot read the placement: {}", e.getMessage());
+    }
+    reloadConfig();
+    lastReport =
+        new TimedReport(
+            supervisor.reconcile(directory.addAuxiliaryNodes(config), placement),
+            Deadline.after(REPORT_LIFETIME));
+    return false;
+  }
+
+  /** Returns null before the first definition. */
+  private @Nullable PlacementState followPlacement() throws IOException {
+    Deadline deadline = Deadline.after(LOG_TIMEOUT);
+    if (followedVersion == null && definitions.findActive(deadline) == null) {
+      return null;
+    }
+    PlacementState placement =
+        new PlacementLog(definitions.getCommitLog())
+            .readOrInitialize(() -> HostsFile.createPlacement(directory, config), deadline);
+    long activeVersion = definitions.getCommitLog().readHead(deadline).definitionVersion();
+    List<ClusterDefinition> versions = new ArrayList<>();
+    Stream.ofNullable(followedVersion).forEach(versions::add);
+    for (long number = versions.isEmpty() ? 1 : versions.getLast().version() + 1;
+        number <= activeVersion;
+        number++) {
+      versions.add(requireNonNull(definitions.findVersion(number, Deadline.after(LOG_TIMEOUT))));
+    }
+    PlacementFile.update(directory.path(), versions, placement.listLearners());
+    followedVersion = versions.getLast();
+    return placement;
+  }
+
+  private void reloadConfig() throws IOException {
+    List<Object> state =
+        List.of(
+            Files.getLastModifiedTime(directory.getClusterFile()),
+            PlacementFile.read(directory.path()));
+    if (!state.equals(loadedState)) {
+      config = directory.loadWrittenConfig();
+      loadedState = state;
+    }
+  }
+
+  private boolean isServing(Topology.Node node) {
+    try {
+      return connection.fetchReadiness(new NodeConfig(node, null, null, null)).isReady();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return true;
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.docfed.definition.placement;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What the agent of a machine says about it.
+ *
+ * @param controlling whether it runs the controller, and reaches the commit log
+ * @param rolloutNumber the rollout that the agent itself has restarted for
+ * @param featureLevel the highest that the agent's release supports
+ * @param deletedNames the deletable nodes that have neither a process nor files here
+ * @param problems what it or its controller cannot do now
+ */
+public record AgentReport(
+    boolean controlling,
+    String release,
+    long rolloutNumber,
+    int featureLevel,
+    long freeBytes,
+    Map<String, LocalNode> nodesByName,
+    List<String> deletedNames,
+    List<String> problems) {
+
+  /** A node that the agent runs, with the rollout and the feature level of its process. */
+  public record LocalNode(long byteCount, long rolloutNumber, int featureLevel) {}
+
+  public AgentReport withController(boolean isControlling, List<String> controllerProblems) {
+    return new AgentReport(
+        isControlling,
+        release,
+        rolloutNumber,
+        featureLevel,
+        freeBytes,
+        nodesByName,
+        deletedNames,
+        Stream.concat(problems.stream(), controllerProblems.stream()).toList());
+  }
+}

@@ -1,0 +1,93 @@
+package io.docfed.definition.placement;
+
+import io.docfed.rpc.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster as one observer has seen it. The placement was read first, then the definition, and
+ * then the nodes were probed. Any part may be outdated.
+ *
+ * @param nodes those of the definition, and the commit log's
+ * @param copyableSources those whose stores docfed creates itself
+ * @param reportsByHost of the agents that have answered
+ */
+public record ClusterState(
+    PlacementState placement,
+    long version,
+    List<Topology.Node> nodes,
+    Set<String> copyableSources,
+    Map<String, NodeHealth> healthByNode,
+    Map<String, NodeHealth> healthByHost,
+    Map<String, AgentReport> reportsByHost) {
+
+  public NodeHealth getHealth(Topology.Node node) {
+    return healthByNode.getOrDefault(node.name(), NodeHealth.UNKNOWN);
+  }
+
+  public NodeHealth getHostHealth(String hostName) {
+    return healthByHost.getOrDefault(hostName, NodeHealth.UNKNOWN);
+  }
+
+  public List<Topology.Node> listMembers(NodeGroup group) {
+    return nodes.stream().filter(group::contains).toList();
+  }
+
+  List<Topology.Node> listPeers(Topology.Node node) {
+    return listMembers(NodeGroup.of(node)).stream().filter(peer -> !peer.equals(node)).toList();
+  }
+
+  public List<Topology.Node> listNodesOnHost(String hostName) {
+    return nodes.stream().filter(node -> node.host().equals(hostName)).toList();
+  }
+
+  long countCurrent(List<Topology.Node> candidates) {
+    return candidates.stream().filter(node -> getHealth(node).isCurrent()).count();
+  }
+
+  /** Returns whether a learner can get the group's data by itself. */
+  boolean isCopyable(NodeGroup group) {
+    return group.role() == Topology.Role.VIEW
+        || (group.source() != null && copyableSources.contains(group.source()));
+  }
+
+  String getSite(Topology.Node node) {
+    Host host = placement.findHost(node.host());
+    return host == null ? "" : host.site();
+  }
+
+  AgentReport.@Nullable LocalNode findLocalNode(Topology.Node node) {
+    AgentReport report = reportsByHost.get(node.host());
+    return report == null ? null : report.nodesByName().get(node.name());
+  }
+
+  /** Returns the nodes that are not known to have restarted since the last rollout began. */
+  public List<Topology.Node> listOutdatedNodes() {
+    return nodes.stream().filter(this::isOutdated).toList();
+  }
+
+  boolean isOutdated(Topology.Node node) {
+    AgentReport.LocalNode local = findLocalNode(node);
+    return local == null || local.rolloutNumber() < placement.rollout().number();
+  }
+
+  /** Returns why removing {@code node} without a successor would endanger its group, or null. */
+  @Nullable String findRetirementRefusal(Topology.Node node) {
+    List<Topology.Node> peers = listPeers(node);
+    if (peers.isEmpty()) {
+      return "it is the last node of " + NodeGroup.of(node);
+    }
+    if (countCurrent(peers) == 0) {
+      return "no other node of " + NodeGroup.of(node) + " is current";
+    }
+    return node.role() == Topology.Role.MEDIATOR || !getHealth(node).isCurrent()
+        ? null
+        : peers.stream()
+            .filter(peer -> !getHealth(peer).isCurrent())
+            .map(peer -> "the replica " + peer.name() + " would remain, and is not current")
+            .findFirst()
+            .orElse(null);
+  }
+}

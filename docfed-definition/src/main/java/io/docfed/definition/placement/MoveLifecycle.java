@@ -1,0 +1,139 @@
+package io.docfed.definition.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.docfed.rpc.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advances the running moves.
+ *
+ * <pre>
+ * copying   -> promoting   the learner is current, or the remaining replicas are
+ * copying   -> cancelled   its reason has ended, or its learner has failed. The learner is retired
+ * promoting -> applied     the definition shows its result. The replaced node is retired
+ * promoting -> copying     the promotion's version went to another change
+ * retired   -> deletable   enough members are current under a definition without it
+ * deletable -> forgotten   its agent has deleted it, or its host was removed
+ * </pre>
+ */
+record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
+  /** Each version of the definition pauses requests briefly, so learners wait to share one. */
+  private static final long BATCH_DELAY_MILLIS = 10_000;
+
+  /** A learner on a machine that runs gets at least this long to start. */
+  private static final long MIN_LEARNER_TIMEOUT_MILLIS = 60_000;
+
+  void advanceMoves() {
+    updateRetiredNodes();
+    boolean isBatchDue = isBatchDue();
+    List<Move> moves = List.copyOf(next.moves);
+    next.moves.clear();
+    for (Move move : moves) {
+      if (move.promotionVersion() > cluster.version()) {
+        next.moves.add(move);
+      } else if (move.isAppliedIn(cluster.nodes())) {
+        retire(move.replaced());
+      } else if (isObsolete(move)) {
+        cancel(move);
+      } else {
+        next.moves.add(
+            move.withPromotionVersion(
+                isBatchDue && isPromotable(move) ? cluster.version() + 1 : 0));
+      }
+    }
+  }
+
+  void cancel(Move move) {
+    Topology.Node learner = move.learner();
+    retire(learner);
+    if (learner != null && hasFailed(learner)) {
+      next.updateHost(learner.host(), Host::addFailedCopy);
+    }
+  }
+
+  boolean isPromotable(Move move) {
+    Topology.Node learner = move.learner();
+    Topology.Node replaced = move.replaced();
+    if (replaced != null && !cluster.nodes().contains(replaced)) {
+      return false;
+    }
+    return learner == null
+        ? cluster.findRetirementRefusal(requireNonNull(replaced)) == null
+        : cluster.getHealth(learner).isCurrent() && !cluster.listMembers(move.getGroup()).isEmpty();
+  }
+
+  boolean isObsolete(Move move) {
+    Topology.Node learner = move.learner();
+    Topology.Node replaced = move.replaced();
+    if (learner == null) {
+      return !isPromotable(move);
+    }
+    Host target = cluster.placement().findHost(learner.host());
+    if (target == null
+        || target.draining()
+        || hasFailed(learner)
+        || cluster.listMembers(move.getGroup()).isEmpty()) {
+      return true;
+    }
+    if (replaced == null) {
+      return false;
+    }
+    Host origin = cluster.placement().findHost(replaced.host());
+    return !cluster.nodes().contains(replaced)
+        || (move.reason() == Move.Reason.REPAIR && cluster.getHealth(replaced).isCurrent())
+        || (move.reason() == Move.Reason.DRAIN && (origin == null || !origin.draining()));
+  }
+
+  /** A blocked learner is not at fault while no member could send it the data. */
+  private boolean hasFailed(Topology.Node learner) {
+    long timeoutMillis = cluster.placement().repair().timeoutMillis();
+    NodeHealth health = cluster.getHealth(learner);
+    if (!cluster.getHostHealth(learner.host()).hasFailedFor(timeoutMillis)) {
+      timeoutMillis = Math.max(timeoutMillis, MIN_LEARNER_TIMEOUT_MILLIS);
+    }
+    return health.hasFailedFor(timeoutMillis)
+        && (health.condition() == NodeHealth.Condition.DOWN
+            || cluster.countCurrent(cluster.listPeers(learner)) > 0);
+  }
+
+  private boolean isBatchDue() {
+    List<NodeHealth> learners =
+        Lists.transform(cluster.placement().listLearners(), cluster::getHealth);
+    return learners.stream().allMatch(NodeHealth::isCurrent)
+        || learners.stream().anyMatch(health -> health.currentMillis() >= BATCH_DELAY_MILLIS)
+        || next.moves.stream().anyMatch(move -> move.learner() == null);
+  }
+
+  private void retire(Topology.@Nullable Node node) {
+    if (node != null) {
+      next.retiredNodes.add(new PlacementState.RetiredNode(node, false));
+    }
+  }
+
+  private void updateRetiredNodes() {
+    next.retiredNodes.removeIf(this::canBeForgotten);
+    next.retiredNodes.replaceAll(
+        retired ->
+            isRedundant(retired.node())
+                ? new PlacementState.RetiredNode(retired.node(), true)
+                : retired);
+  }
+
+  /** An operator may also have added the node again, through the cluster file. */
+  private boolean canBeForgotten(PlacementState.RetiredNode retired) {
+    Topology.Node node = retired.node();
+    AgentReport report = cluster.reportsByHost().get(node.host());
+    return cluster.nodes().contains(node)
+        || cluster.placement().findHost(node.host()) == null
+        || (retired.deletable() && report != null && report.deletedNames().contains(node.name()));
+  }
+
+  private boolean isRedundant(Topology.Node retired) {
+    List<Topology.Node> members = cluster.listPeers(retired);
+    return retired.role() != Topology.Role.SOURCE
+        || cluster.countCurrent(members) >= Math.min(2, members.size());
+  }
+}

@@ -1,0 +1,152 @@
+package io.docfed.definition.placement;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.rpc.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The machines and the operations in progress. Its JSON encoding is one entry of the commit log's
+ * metadata. It holds intentions, not progress, because each write makes every client read that map.
+ *
+ * @param revision grows with each write, which is a compare-and-set
+ * @param nextNodeNumber makes each learner's name unique
+ * @param controllerHost the host whose agent runs the controller, or empty
+ * @param rebalancing whether replicas move until the hosts are evenly filled
+ */
+public record PlacementState(
+    long revision,
+    List<Host> hosts,
+    List<Move> moves,
+    List<RetiredNode> retiredNodes,
+    long nextNodeNumber,
+    RepairSettings repair,
+    String controllerHost,
+    boolean rebalancing,
+    Rollout rollout) {
+
+  /** Above the numbers that {@code cluster plan} gives to the replicas of a shard. */
+  private static final int FIRST_NODE_NUMBER = 10;
+
+  /**
+   * A former member or learner, whose port stays reserved until its agent has deleted it.
+   *
+   * @param deletable whether enough other replicas have been seen current since its removal
+   */
+  public record RetiredNode(Topology.Node node, boolean deletable) {}
+
+  /**
+   * What bounds the controller.
+   *
+   * @param timeoutMillis how long a node must have failed before it is replaced
+   * @param maxCopyCount the learners that may copy at one time. With 0, it starts no move
+   */
+  public record RepairSettings(long timeoutMillis, int maxCopyCount) {
+    public static final RepairSettings DEFAULT =
+        new RepairSettings(Duration.ofMinutes(5).toMillis(), 4);
+  }
+
+  /**
+   * A restart of every node.
+   *
+   * @param number a node that was started under a lower one is outdated
+   * @param running false once it has finished, or was cancelled
+   * @param restartingNames the nodes that their agents may restart now
+   * @param featureLevel the highest that every node has been seen to support
+   */
+  public record Rollout(
+      long number, boolean running, List<String> restartingNames, int featureLevel) {}
+
+  public static PlacementState createInitial(
+      List<Host> hosts, RepairSettings repair, int featureLevel) {
+    return new PlacementState(
+        0,
+        hosts,
+        List.of(),
+        List.of(),
+        FIRST_NODE_NUMBER,
+        repair,
+        "",
+        false,
+        new Rollout(0, false, List.of(), featureLevel));
+  }
+
+  public @Nullable Host findHost(String name) {
+    return hosts.stream().filter(host -> host.name().equals(name)).findFirst().orElse(null);
+  }
+
+  public List<Topology.Node> listLearners() {
+    return moves.stream().flatMap(move -> Stream.ofNullable(move.learner())).toList();
+  }
+
+  public List<Topology.Node> listRetiredNodes() {
+    return retiredNodes.stream().map(RetiredNode::node).toList();
+  }
+
+  public Builder toBuilder() {
+    return new Builder(this);
+  }
+
+  /** The next revision. */
+  public static final class Builder {
+    final List<Host> hosts;
+    final List<Move> moves;
+    final List<RetiredNode> retiredNodes;
+    long nextNodeNumber;
+    boolean rebalancing;
+    Rollout rollout;
+    private RepairSettings repair;
+    private String controllerHost;
+    private final PlacementState base;
+
+    private Builder(PlacementState base) {
+      this.base = base;
+      hosts = new ArrayList<>(base.hosts);
+      moves = new ArrayList<>(base.moves);
+      retiredNodes = new ArrayList<>(base.retiredNodes);
+      nextNodeNumber = base.nextNodeNumber;
+      repair = base.repair;
+      controllerHost = base.controllerHost;
+      rebalancing = base.rebalancing;
+      rollout = base.rollout;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setControllerHost(String name) {
+      controllerHost = name;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setRepair(RepairSettings settings) {
+      repair = settings;
+      return this;
+    }
+
+    void updateHost(String name, UnaryOperator<Host> update) {
+      hosts.replaceAll(host -> host.name().equals(name) ? update.apply(host) : host);
+    }
+
+    /** Returns the base if nothing was changed. */
+    public PlacementState build() {
+      return build(base.revision).equals(base) ? base : build(base.revision + 1);
+    }
+
+    private PlacementState build(long revision) {
+      return new PlacementState(
+          revision,
+          List.copyOf(hosts),
+          List.copyOf(moves),
+          List.copyOf(retiredNodes),
+          nextNodeNumber,
+          repair,
+          controllerHost,
+          rebalancing,
+          rollout);
+    }
+  }
+}

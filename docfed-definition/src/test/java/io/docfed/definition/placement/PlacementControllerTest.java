@@ -1,0 +1,224 @@
+package io.docfed.definition.placement;
+
+import static io.docfed.definition.placement.Placements.createHost;
+import static io.docfed.definition.placement.Placements.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.definition.placement.NodeHealth.Condition;
+import io.docfed.rpc.Topology.Node;
+import io.docfed.rpc.Topology.Role;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class PlacementControllerTest {
+  private static final NodeHealth CURRENT = new NodeHealth(Condition.CURRENT, "", 0, 60_000);
+  private static final NodeHealth DEAD = new NodeHealth(Condition.DOWN, "", 600_000, 0);
+  private static final long NODE_BYTES = 100 << 20;
+
+  private final List<Node> nodes =
+      Lists.newArrayList(
+          createNode("shop", "a"),
+          createNode("shop.r1", "b"),
+          createNode("bank", "vault"),
+          createNode("database", "b"));
+  private final Map<String, NodeHealth> healthByNode = new HashMap<>();
+  private final Set<String> silentHosts = new HashSet<>();
+  private final Set<String> restartedNames = new HashSet<>();
+  private final Map<String, Integer> featureLevelsByNode = new HashMap<>();
+  private long freeBytes = Long.MAX_VALUE;
+  private PlacementState placement =
+      PlacementState.createInitial(
+          List.of(
+              createHost("a", "east", Role.SOURCE),
+              createHost("b", "west", Role.SOURCE),
+              createHost("b2", "west", Role.SOURCE),
+              createHost("c", "north", Role.SOURCE),
+              createHost("vault", "east", Role.SOURCE, "bank")),
+          PlacementState.RepairSettings.DEFAULT,
+          1);
+
+  private ClusterState observe() {
+    Map<String, NodeHealth> health = new HashMap<>(healthByNode);
+    nodes.forEach(node -> health.putIfAbsent(node.name(), CURRENT));
+    Map<String, AgentReport.LocalNode> local = new HashMap<>();
+    nodes.forEach(
+        node ->
+            local.put(
+                node.name(),
+                new AgentReport.LocalNode(
+                    NODE_BYTES,
+                    restartedNames.contains(node.name()) ? 1 : 0,
+                    featureLevelsByNode.getOrDefault(node.name(), 1))));
+    Map<String, AgentReport> reports = new HashMap<>();
+    placement
+        .hosts()
+        .forEach(
+            host ->
+                reports.put(
+                    host.name(),
+                    new AgentReport(false, "", 1, 2, freeBytes, local, List.of(), List.of())));
+    reports.keySet().removeAll(silentHosts);
+    return new ClusterState(
+        placement, 1, List.copyOf(nodes), Set.of("shop", "bank"), health, Map.of(), reports);
+  }
+
+  private PlacementRequests createRequests() {
+    return new PlacementRequests(observe(), Placements.PORTS);
+  }
+
+  @CanIgnoreReturnValue
+  private PlacementController.Decision runRound() {
+    PlacementController.Decision decision = PlacementController.decide(observe(), Placements.PORTS);
+    placement = decision.placement();
+    return decision;
+  }
+
+  @Test
+  void deadReplicaIsReplacedInAnotherSiteThanItsPeerAndKeptIfItReturns() {
+    healthByNode.put("shop", new NodeHealth(Condition.DOWN, "", 299_000, 0));
+    runRound();
+    assertThat(placement.moves()).isEmpty();
+
+    healthByNode.put("shop", DEAD);
+    runRound();
+    assertThat(placement.moves())
+        .extracting(Move::describe)
+        .containsExactly("replace shop on a by shop.r10 on c (repair)");
+    assertThat(runRound().promotion()).isNull();
+
+    healthByNode.put("shop", CURRENT);
+    runRound();
+    assertThat(placement.moves()).isEmpty();
+    assertThat(placement.listRetiredNodes()).extracting(Node::name).containsExactly("shop.r10");
+  }
+
+  @Test
+  void reservedSourceAndExternalDatabaseStayWhereTheyAre() {
+    healthByNode.put("bank", DEAD);
+    healthByNode.put("database", DEAD);
+    assertThat(runRound().problems())
+        .singleElement()
+        .asString()
+        .startsWith("bank cannot be replaced: no host can take");
+    assertThat(placement.moves()).isEmpty();
+  }
+
+  @Test
+  void controllerThatReachesFewAgentsStartsNoMove() {
+    healthByNode.put("shop", DEAD);
+    silentHosts.addAll(List.of("a", "b2", "vault"));
+    assertThat(runRound().problems()).singleElement().asString().contains("fewer than half");
+    assertThat(placement.moves()).isEmpty();
+  }
+
+  @Test
+  void retiredReplicaIsDeletableOnlyOnceTwoMembersAreCurrent() {
+    PlacementState.Builder next = placement.toBuilder();
+    next.retiredNodes.add(new PlacementState.RetiredNode(createNode("shop.r2", "c"), false));
+    placement = next.build();
+    healthByNode.put("shop", NodeHealth.UNKNOWN);
+    runRound();
+    assertThat(placement.retiredNodes()).singleElement().matches(retired -> !retired.deletable());
+
+    healthByNode.put("shop", CURRENT);
+    runRound();
+    assertThat(placement.retiredNodes())
+        .singleElement()
+        .matches(PlacementState.RetiredNode::deletable);
+  }
+
+  @Test
+  void dangerousRequestsAreRefusedWithTheirReasons() {
+    assertThatThrownBy(() -> createRequests().retireReplica("bank"))
+        .hasMessageContaining("the last node");
+    assertThatThrownBy(() -> createRequests().addReplica("bank", "c"))
+        .hasMessageContaining("only on the hosts that are reserved");
+    assertThatThrownBy(() -> createRequests().addReplica("shop", "vault"))
+        .hasMessageContaining("it is reserved for bank");
+    assertThatThrownBy(() -> createRequests().addReplica("shop", "b"))
+        .hasMessageContaining("it already runs shop.r1");
+    assertThatThrownBy(() -> createRequests().moveReplica("shop", "b2"))
+        .hasMessageContaining("its site west has another replica");
+    assertThatThrownBy(() -> createRequests().moveReplica("database", null))
+        .hasMessageContaining("external database");
+    assertThatThrownBy(() -> createRequests().drainHost("vault"))
+        .hasMessageContaining("no host can take");
+    assertThatThrownBy(() -> createRequests().removeHost("a"))
+        .hasMessageContaining("still runs shop");
+    assertThatThrownBy(() -> createRequests().startRollout(false))
+        .hasMessageContaining("bank is the only node");
+    assertThatThrownBy(() -> createRequests().joinHost(createHost("d", "", Role.SOURCE)))
+        .hasMessageContaining("needs one");
+    assertThatThrownBy(
+            () -> createRequests().joinHost(createHost("d", "east", Role.SOURCE, "shop")))
+        .hasMessageContaining("runs on the shared hosts");
+    freeBytes = NODE_BYTES;
+    assertThatThrownBy(() -> createRequests().addReplica("shop", "c"))
+        .hasMessageContaining("100 MiB free, and needs 125 MiB");
+    healthByNode.put("shop.r1", DEAD);
+    assertThatThrownBy(() -> createRequests().retireReplica("shop"))
+        .hasMessageContaining("no other node");
+  }
+
+  @Test
+  void rebalanceMovesAReplicaOffTheFullestHostAndEnds() {
+    placement = createRequests().startRebalance();
+    runRound();
+    runRound();
+    assertThat(placement.moves())
+        .extracting(Move::describe)
+        .containsExactly("replace shop.r1 on b by shop.r10 on b2 (rebalance)");
+
+    nodes.set(1, placement.listLearners().getFirst());
+    runRound();
+    assertThat(placement.moves()).isEmpty();
+    assertThat(placement.rebalancing()).isFalse();
+  }
+
+  @Test
+  void rolloutWaitsForEachRestartAndForWarmPeers() {
+    placement = createRequests().startRollout(true);
+    runRound();
+    assertThat(placement.rollout().restartingNames()).containsExactly("shop");
+
+    restartedNames.add("shop");
+    healthByNode.put("shop", NodeHealth.UNKNOWN);
+    assertThat(runRound().problems()).singleElement().asString().contains("the restart of shop");
+
+    healthByNode.put("shop", new NodeHealth(Condition.CURRENT, "", 0, 1000));
+    runRound();
+    assertThat(placement.rollout().restartingNames()).containsExactly("database");
+
+    healthByNode.put("shop", CURRENT);
+    restartedNames.addAll(List.of("database", "bank"));
+    runRound();
+    assertThat(placement.rollout().restartingNames()).containsExactly("shop.r1");
+    restartedNames.add("shop.r1");
+    runRound();
+    assertThat(placement.rollout().running()).isFalse();
+  }
+
+  @Test
+  void featureLevelRisesOnlyOnceEveryNodeAndAgentSupportsIt() {
+    nodes.forEach(node -> featureLevelsByNode.put(node.name(), 2));
+    featureLevelsByNode.put("bank", 1);
+    runRound();
+    assertThat(placement.rollout().featureLevel()).isEqualTo(1);
+
+    featureLevelsByNode.put("bank", 2);
+    silentHosts.add("c");
+    runRound();
+    assertThat(placement.rollout().featureLevel()).isEqualTo(1);
+
+    silentHosts.clear();
+    runRound();
+    assertThat(placement.rollout().featureLevel()).isEqualTo(2);
+  }
+}

@@ -1,0 +1,24 @@
+package io.docfed.definition.placement;
+
+import io.docfed.rpc.Topology;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Builds the hosts and nodes of placement tests. */
+final class Placements {
+  static final PortAssigner PORTS = _ -> IntStream.range(1000, 2000);
+
+  private Placements() {}
+
+  static Host createHost(String name, String site, Topology.Role role, String... sources) {
+    return new Host(name, site, List.of(role), List.of(sources), 1, false, false, false, 0);
+  }
+
+  /** The node's source is the part of its name before the first dot, and "view" is no source. */
+  static Topology.Node createNode(String name, String host) {
+    String source = name.replaceFirst("\\..*", "");
+    return source.equals("view")
+        ? new Topology.Node(name, Topology.Role.VIEW, null, 0, host, 1)
+        : new Topology.Node(name, Topology.Role.SOURCE, source, 0, host, 1);
+  }
+}

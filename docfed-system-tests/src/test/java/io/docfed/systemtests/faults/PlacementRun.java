@@ -1,0 +1,261 @@
+package io.docfed.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import io.docfed.benchmark.driver.ClientTrust;
+import io.docfed.cli.Main;
+import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.ClusterFile;
+import io.docfed.systemtests.fixture.Commands;
+import io.docfed.systemtests.fixture.CustomsConfig;
+import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.Polling;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+
+/**
+ * Takes a planned cluster through its operations under checked traffic, with one network namespace
+ * for each machine. Runs under {@link VirtualNetwork#ISOLATION_COMMAND}, and throws at a failure.
+ */
+final class PlacementRun {
+  private static final String EAST = VirtualNetwork.formatHost(0);
+  private static final String WEST = VirtualNetwork.formatHost(1);
+  private static final String NORTH = VirtualNetwork.formatHost(2);
+  private static final String JOINED = VirtualNetwork.formatHost(3);
+  private static final String JVM_OPTIONS =
+      "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -XX:-AlwaysPreTouch";
+
+  private final Path directory;
+  private final Path client;
+  private final VirtualNetwork network = new VirtualNetwork();
+
+  private PlacementRun(Path directory) throws IOException, InterruptedException {
+    this.directory = directory;
+    client = directory.resolve("plan/client");
+    network.addNodes(
+        Stream.of(EAST, WEST, NORTH, JOINED).map(PlacementRun::createMachine).toList());
+  }
+
+  /** Takes the output directory. */
+  public static void main(String[] arguments) throws Exception {
+    PlacementRun run = new PlacementRun(Path.of(arguments[0]));
+    run.startCluster();
+    SSLContext.setDefault(
+        ClientTrust.createSslContext(List.of(run.client.resolve("authority.pem"))));
+    ApiClient mediator =
+        new ApiClient(
+            URI.create("https://" + EAST + ":7400"),
+            Files.readString(run.client.resolve("admin.token")).strip());
+    CheckedWorkload.runDuring(
+        mediator,
+        run.directory.resolve("history.jsonl.gz"),
+        () -> {
+          run.joinMachine();
+          run.loseSite();
+          run.drainMachine();
+          return run;
+        });
+    run.checkOutdatedFilesUndoNothing();
+    run.restartAllNodes();
+    System.exit(0);
+  }
+
+  private void startCluster() throws IOException, InterruptedException {
+    Path federation =
+        ClusterFile.writeYaml(
+            directory.resolve("federation.yaml"),
+            new CustomsConfig(CheckedWorkload.PORT_COUNT).toTree());
+    Path hosts =
+        Files.writeString(
+            directory.resolve("hosts.yaml"),
+            """
+        hosts:
+          %s: {site: east, roles: [commit-log, source, mediator, view]}
+          %s: {site: west, roles: [commit-log, source, mediator]}
+          %s: {site: north, roles: [commit-log, source, view]}
+        repair: {timeout: 1h}
+        """
+                .formatted(EAST, WEST, NORTH));
+    runCommand(
+            null,
+            "cluster",
+            "plan",
+            "--config",
+            federation,
+            "--hosts",
+            hosts,
+            "--output",
+            client.getParent())
+        .requireSuccess();
+    for (String host : List.of(EAST, WEST, NORTH)) {
+      startMachine(host);
+    }
+    runAdminCommand("status", "--wait").requireSuccess();
+  }
+
+  /** The new machine gets a renewed certificate of the same authority, and no node yet. */
+  private void joinMachine() throws IOException, InterruptedException {
+    runCommand(
+            JOINED,
+            "cluster",
+            "join",
+            "--from",
+            client,
+            "--data-dir",
+            getDirectory(JOINED),
+            "--host",
+            JOINED,
+            "--site",
+            "north",
+            "--roles",
+            "source,view",
+            "--spare")
+        .requireSuccess();
+    String certificate = Files.readString(getDirectory(EAST).resolve("host.pem"));
+    runAdminCommand("renew-certificates").requireSuccess();
+    assertThat(getDirectory(EAST).resolve("host.pem")).content().isNotEqualTo(certificate);
+    assertThat(listNodes(fetchHosts(), JOINED)).isEmpty();
+  }
+
+  /** The site returns with its old disk, and deletes the replicas that were replaced. */
+  private void loseSite() throws Exception {
+    List<String> lostNames = listNodes(fetchHosts(), NORTH);
+    runAdminCommand("repair", "--timeout", "5s").requireSuccess();
+    killMachine(NORTH);
+    Polling.waitUntil("a replica is being replaced", () -> !fetchHosts().get("moves").isEmpty());
+    String controller = fetchHosts().get("controller").asText();
+    killProcess(getDirectory(controller).resolve("run/host.agent.pid"));
+    startMachine(controller);
+    Polling.waitUntil(
+        "only the log's member is left",
+        () -> listNodes(fetchHosts(), NORTH).equals(List.of("commit-log-3")));
+    runAdminCommand("repair", "--timeout", "1h").requireSuccess();
+
+    startMachine(NORTH);
+    Polling.waitUntil("the old replicas are deleted", () -> fetchHosts().get("retired").isEmpty());
+    for (String name : lostNames) {
+      assertThat(Files.exists(getDirectory(NORTH).resolve("nodes").resolve(name)))
+          .as(name)
+          .isEqualTo(name.equals("commit-log-3"));
+    }
+  }
+
+  private void drainMachine() throws IOException, InterruptedException {
+    assertThat(runAdminCommand("drain", EAST).standardError()).contains("cannot be drained");
+    assertThat(listNodes(fetchHosts(), JOINED)).hasSizeGreaterThan(1);
+    runAdminCommand("drain", JOINED, "--remove").requireSuccess();
+    assertThat(fetchHosts().get("hosts")).hasSize(3);
+    assertThat(getDirectory(JOINED).resolve("nodes")).isEmptyDirectory();
+    killMachine(JOINED);
+  }
+
+  private void checkOutdatedFilesUndoNothing() throws IOException, InterruptedException {
+    Files.delete(client.resolve("placement.json"));
+    assertThat(runAdminCommand("apply", "--dry-run").requireSuccess())
+        .contains("Nothing to change");
+  }
+
+  private void restartAllNodes() throws IOException, InterruptedException {
+    Set<Long> pids = listPids();
+    runAdminCommand("upgrade").requireSuccess();
+    assertThat(listPids()).hasSameSizeAs(pids).doesNotContainAnyElementsOf(pids);
+    assertThat(
+            fetchHosts()
+                .get("hosts")
+                .valueStream()
+                .flatMap(host -> host.get("nodes").valueStream()))
+        .allMatch(node -> !node.get("state").asText().equals("down"));
+  }
+
+  private Set<Long> listPids() throws IOException {
+    Set<Long> pids = new HashSet<>();
+    for (String host : List.of(EAST, WEST, NORTH)) {
+      for (Path file : listPidFiles(host)) {
+        pids.add(readPid(file));
+      }
+    }
+    return pids;
+  }
+
+  private void startMachine(String host) throws IOException, InterruptedException {
+    runCommand(host, "cluster", "start", "--data-dir", getDirectory(host)).requireSuccess();
+  }
+
+  private void killMachine(String host) throws IOException {
+    killProcess(getDirectory(host).resolve("run/host.agent.pid"));
+    for (Path file : listPidFiles(host)) {
+      killProcess(file);
+    }
+  }
+
+  private List<Path> listPidFiles(String host) throws IOException {
+    return MoreFiles.listFiles(getDirectory(host).resolve("run")).stream()
+        .filter(file -> file.toString().endsWith(".pid"))
+        .toList();
+  }
+
+  private static void killProcess(Path pidFile) throws IOException {
+    ProcessHandle.of(readPid(pidFile)).ifPresent(ProcessHandle::destroyForcibly);
+  }
+
+  private static long readPid(Path file) throws IOException {
+    return Long.parseLong(Files.readString(file).strip());
+  }
+
+  private JsonNode fetchHosts() throws IOException, InterruptedException {
+    return Json.parse(runAdminCommand("hosts", "--json").requireSuccess());
+  }
+
+  private static List<String> listNodes(JsonNode status, String hostName) {
+    return status
+        .get("hosts")
+        .valueStream()
+        .filter(host -> host.get("name").asText().equals(hostName))
+        .flatMap(host -> host.get("nodes").valueStream())
+        .map(node -> node.get("name").asText())
+        .toList();
+  }
+
+  private Path getDirectory(String host) {
+    return directory.resolve("plan/hosts").resolve(host);
+  }
+
+  private Commands.Result runAdminCommand(String... arguments)
+      throws IOException, InterruptedException {
+    return runCommand(
+        null,
+        Stream.of(List.of("cluster"), List.of(arguments), List.of("--data-dir", client))
+            .flatMap(List::stream)
+            .toArray());
+  }
+
+  /** Runs docfed on the host, or in this process's namespace if that is null. */
+  private Commands.Result runCommand(String host, Object... arguments)
+      throws IOException, InterruptedException {
+    List<String> words =
+        new ArrayList<>(host == null ? List.of() : network.getCommandPrefix(createMachine(host)));
+    words.addAll(
+        Commands.createJavaCommand(
+            List.of("-XX:TieredStopAtLevel=1"),
+            Main.class,
+            Stream.of(arguments).map(Object::toString).toList()));
+    ProcessBuilder command = new ProcessBuilder(words);
+    command.environment().put("DOCFED_NODE_JAVA_OPTIONS", JVM_OPTIONS);
+    return Commands.runCommand(command);
+  }
+
+  private static ClusterFile.Node createMachine(String host) {
+    return new ClusterFile.Node(host, "", null, 0, InetSocketAddress.createUnresolved(host, 0));
+  }
+}

@@ -1,0 +1,53 @@
+# Replica placement
+
+## Problem
+
+At 200 machines, one fails every few days. A replacement had to take the dead machine's name, because the plan threw its authority's key away. Adding a replica meant editing `cluster.yaml` on two machines, and kept `cluster apply` running for the whole copy: its death discarded the copy. Every change of a shard's replicas also reopened the stores of all the others at the same moment.
+
+## Design
+
+The *placement* is one entry of the log's metadata: the hosts, the running moves and the retired nodes. The [definition](cluster-definition.md) still has the members, so its invariants cover every request. An agent on each machine makes its processes match both. The controller is a function from one observation to the next placement and, at times, the next definition.
+
+| State of a move | Event | Next state |
+|---|---|---|
+| copying | its learner is current | promoting, marked with the next version v |
+| copying | its reason has ended, its learner has failed, or an operator cancels it | gone; the learner is retired |
+| promoting | the learner votes that it has every import, and the log accepts v | applied; the replaced node is retired |
+| promoting | another change takes v | copying |
+| promoting | it should be cancelled | the controller commits v without a change, and then as above |
+| retired node | two members, or the only one, are current under a definition without it | deletable |
+| deletable node | its agent reports that it is gone | forgotten, and its port is free |
+
+## Invariants
+
+- **P1** A learner is in no topology but its own. No read, write quorum or copy uses it.
+- **P2** Some member of each shard holds every import. A member leaves only in a version that a current learner or remaining member has voted for, and the log refuses that version if an import follows the vote. The log itself has the amendments.
+- **P3** No member's files are deleted. A learner is retired only by a write that finds its move unmarked, or marked with a version that is taken. A definition adds it only with the marked version. Names are not reused.
+- **P4** A learner starts only on a host that may hold its source, and has no other node of its shard.
+- **P5** Each write is a compare-and-set, on the placement's revision or on the definition's version. So the election of the controller is needed only for progress, and a clock only decides when to act.
+- **P6** The controller starts a copy only while fewer than `max_copies` run, and one for each target.
+
+P2 does not survive the loss of a learner's disk between its vote and the activation, if it is the shard's only whole copy besides the one that it replaces. The replaced node then keeps its files, because no member becomes current.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| Where learners are recorded | A proposal, as `cluster apply` does | Rejected. There is one at a time, it blocks schema changes for hours, and its coordinator's death discards the copy. |
+| | In the definition | Rejected. It needs no mark, but doubles the versions, each of which interrupts imports and transactions. Joins and drains would be versions too. |
+| | In the metadata, with a mark for the promotion | Chosen. Without the mark, a paused controller could activate a learner that was cancelled and deleted meanwhile; the simulation finds that. |
+| What runs a new replica | One process that opens several stores | Not built. Memory limits are for each process, and one shard's failure would take the others down. |
+| | An agent that starts processes | Chosen. It costs one small JVM on each machine. |
+| Who is the controller | A lease in the metadata | Rejected. Each renewal makes every client read the whole map. |
+| | A name in the metadata, which the others ping | Chosen. An agent that is deposed doubles its timeout, so two that cannot reach each other settle. |
+| How files follow the moves | The agent rewrites `cluster.yaml` | Rejected. It would overwrite an operator's edit, and the administrator's directory has no agent. |
+| | A file of differences beside it | Chosen. Without it, an `apply` from an old file would undo every repair. |
+| What the vote depends on | No later create or import, as before | Replaced by no later import. Under steady creates, each attempt raced the next create. |
+| What an upgrade executes | A path in the request | Rejected. Any holder of the cluster secret could then choose a program on another authority's machine. |
+| | The launcher by which the agent was started | Chosen. |
+
+## Simulation
+
+`PlacementSimulation` runs the controller and the operators' requests on three observers at once, for 200 seeds of 3,000 steps. Observations are stale and sometimes wrong, every write and vote is delayed, controllers crash, hosts go down, disks become old or empty, and imports reach only a majority. It checks P2 to P4 and P6 after each step. Then the faults end, every shard must be spread over the sites with nothing left over, and one host dies for good and must be replaced.
+
+It catches three injected defects: an ignored import after the vote, a promotion without a vote, and a cancellation that ignores the mark. It found no defect in the controller. Agents, the election and the rollouts are not simulated; `PlacementControllerTest` and `PlacementTest` cover them.
