@@ -3,8 +3,10 @@ package io.docfed.rpc;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
@@ -16,18 +18,25 @@ import java.util.stream.Stream;
  * request that has been sent is never sent again here, except by {@link #sendIdempotent}.
  */
 public final class Peer implements AutoCloseable {
+  /** A tunnel or a shaper often limits each connection to less than the link. */
+  private static final int FILE_COPY_LINK_COUNT = 4;
+
   private final Transport transport;
   private final Topology.Node node;
   private final Link interactive;
   private final Link bulk;
-  private final Link fileCopy;
+  private final List<Link> fileCopies;
+  private final AtomicInteger fileCopyCallCount = new AtomicInteger();
 
   Peer(Transport transport, Topology.Node node, Outbox interactiveOutbox, Outbox bulkOutbox) {
     this.transport = transport;
     this.node = node;
     interactive = new Link(transport, node, TrafficClass.INTERACTIVE, interactiveOutbox);
     bulk = new Link(transport, node, TrafficClass.BULK, bulkOutbox);
-    fileCopy = new Link(transport, node, TrafficClass.FILE_COPY, bulkOutbox);
+    fileCopies =
+        Stream.generate(() -> new Link(transport, node, TrafficClass.FILE_COPY, bulkOutbox))
+            .limit(FILE_COPY_LINK_COUNT)
+            .toList();
   }
 
   public Topology.Node getNode() {
@@ -67,7 +76,9 @@ public final class Peer implements AutoCloseable {
         switch (trafficClass) {
           case INTERACTIVE -> interactive;
           case BULK -> bulk;
-          case FILE_COPY -> fileCopy;
+          case FILE_COPY ->
+              fileCopies.get(
+                  Math.floorMod(fileCopyCallCount.getAndIncrement(), FILE_COPY_LINK_COUNT));
         };
     link.startCall(call);
     return call;
@@ -136,7 +147,7 @@ public final class Peer implements AutoCloseable {
   public void close() {
     interactive.close();
     bulk.close();
-    fileCopy.close();
+    fileCopies.forEach(Link::close);
     transport.removePeer(this);
   }
 }

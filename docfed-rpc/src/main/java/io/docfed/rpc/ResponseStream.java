@@ -12,29 +12,17 @@ import org.jspecify.annotations.Nullable;
  * server blocks until the reader has taken some. One thread reads, and any thread may close.
  */
 public final class ResponseStream implements AutoCloseable {
-  /**
-   * Carries 100 MB/s at a round trip of 10 ms, and bounds the queue that small messages wait
-   * behind. journal/replica-copies.md has the measurements.
-   */
-  static final int FILE_COPY_WINDOW_BYTES = 1 << 20;
-
   private record End(@Nullable DocfedException failure) {}
 
   private final BlockingQueue<Object> queue = new LinkedBlockingQueue<>();
   private final ClientCall call;
   private @Nullable End end;
-  private final int windowBytes;
 
-  /** The credit that is due. It starts below zero if the window is less than the server assumes. */
+  /** The credit that is due. */
   private int consumedBytes;
 
   ResponseStream(
       Peer peer, TrafficClass trafficClass, int method, byte[] payload, Deadline deadline) {
-    windowBytes =
-        trafficClass == TrafficClass.FILE_COPY
-            ? FILE_COPY_WINDOW_BYTES
-            : Frames.STREAM_WINDOW_BYTES;
-    consumedBytes = windowBytes - Frames.STREAM_WINDOW_BYTES;
     ResponseListener listener =
         new ResponseListener() {
           @Override
@@ -65,7 +53,7 @@ public final class ResponseStream implements AutoCloseable {
       Object next = queue.take();
       if (next instanceof byte[] item) {
         consumedBytes += Frames.getCreditCost(item);
-        if (consumedBytes >= windowBytes / 4) {
+        if (consumedBytes >= Frames.STREAM_WINDOW_BYTES / 4) {
           call.grantCredit(consumedBytes);
           consumedBytes = 0;
         }

@@ -11,7 +11,7 @@ public enum TrafficClass {
   BULK,
 
   /**
-   * For one stream of files at a time. Only that stream's credit limits the bytes in flight, since
+   * For the ranges of files, on several connections. The caller limits the bytes in flight, since
    * the largest send buffer that a process may set is too small to fill a link.
    */
   FILE_COPY

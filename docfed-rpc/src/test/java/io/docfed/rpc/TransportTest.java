@@ -310,27 +310,6 @@ class TransportTest {
   }
 
   @Test
-  void fileCopyShrinksToItsOwnWindow() throws InterruptedException {
-    int itemCount = 300;
-    int initialItemCount = Frames.STREAM_WINDOW_BYTES / ITEM_BYTES + 1;
-    int windowItemCount = ResponseStream.FILE_COPY_WINDOW_BYTES / ITEM_BYTES + 1;
-    try (ResponseStream stream =
-        peer.openStream(
-            TrafficClass.FILE_COPY,
-            STREAM,
-            Ints.toByteArray(itemCount),
-            Deadline.createUnlimited())) {
-      for (int i = 0; i < itemCount; i++) {
-        assertThat(stream.readItem()[0]).isEqualTo((byte) i);
-        assertThat(call(ECHO)).isEqualTo(MESSAGE);
-        assertThat(sentItemCount.get())
-            .isLessThanOrEqualTo(Math.max(initialItemCount, i + 1 + windowItemCount));
-      }
-      assertThat(stream.readItem()).isNull();
-    }
-  }
-
-  @Test
   void closingAStreamStopsItsProducer() throws InterruptedException {
     byte[] infiniteStream = Ints.toByteArray(Integer.MAX_VALUE);
     try (ResponseStream stream =

@@ -14,7 +14,7 @@ import io.docfed.definition.placement.AgentReport;
 import io.docfed.definition.placement.PlacementState;
 import io.docfed.model.Deadline;
 import io.docfed.rpc.Topology;
-import io.docfed.source.wire.DirectoryTransfer;
+import io.docfed.source.wire.DirectorySender;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -71,7 +71,7 @@ final class NodeSupervisor {
             .expireAfterWrite(SIZE_LIFETIME)
             .build(
                 CacheLoader.from(
-                    name -> DirectoryTransfer.sumFileBytes(directory.getNodeDirectory(name))));
+                    name -> DirectorySender.sumFileBytes(directory.getNodeDirectory(name))));
   }
 
   /**

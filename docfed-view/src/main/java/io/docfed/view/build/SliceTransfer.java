@@ -14,7 +14,8 @@ import io.docfed.rpc.ResponseStream;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import io.docfed.rpc.TrafficClass;
-import io.docfed.source.wire.DirectoryTransfer;
+import io.docfed.source.wire.DirectoryReceiver;
+import io.docfed.source.wire.DirectorySender;
 import io.docfed.storage.DurableFiles;
 import io.docfed.view.storage.StoredView;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class SliceTransfer {
   /** Request: a view's name and fingerprint. Response: its slices, and the ranges being built. */
   private static final int LIST_METHOD = 301;
 
-  /** Request: a view's name and a slice's. The stream is a {@link DirectoryTransfer}. */
+  /** Request: a view's name and a slice's. The stream is a {@link DirectorySender}'s offer. */
   private static final int COPY_METHOD = 302;
 
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
@@ -70,11 +71,14 @@ public final class SliceTransfer {
           }
           return output.toByteArray();
         });
+    DirectorySender sender = new DirectorySender();
+    sender.addRoutes(routes);
     routes.addStream(
         COPY_METHOD,
         call -> {
           ByteReader input = new ByteReader(call.getPayload());
-          sendSlice(requireNonNull(views.get(input.readString())), input.readString(), call);
+          sendSlice(
+              sender, requireNonNull(views.get(input.readString())), input.readString(), call);
         });
   }
 
@@ -83,7 +87,8 @@ public final class SliceTransfer {
     Values.write(output, sliceName);
   }
 
-  private static void sendSlice(StoredView view, String sliceName, ServerCall call)
+  private static void sendSlice(
+      DirectorySender sender, StoredView view, String sliceName, ServerCall call)
       throws IOException, InterruptedException {
     Path links = view.createSlicePath();
     try {
@@ -92,7 +97,7 @@ public final class SliceTransfer {
         throw new DocfedException(
             ErrorCode.NOT_FOUND, "slice " + sliceName + " has been discarded");
       }
-      DirectoryTransfer.sendFiles(links, call);
+      sender.offerFiles(links, call);
     } finally {
       DurableFiles.deleteDirectory(links);
     }
@@ -137,10 +142,9 @@ public final class SliceTransfer {
     request.writeString(viewName);
     request.writeString(requireNonNull(offer.sliceName()));
     try (ResponseStream stream =
-        offer
-            .peer()
-            .openStream(TrafficClass.FILE_COPY, COPY_METHOD, request.toByteArray(), deadline)) {
-      DirectoryTransfer.receiveFiles(stream, directory, _ -> {}, _ -> {});
+        offer.peer().openStream(TrafficClass.BULK, COPY_METHOD, request.toByteArray(), deadline)) {
+      new DirectoryReceiver(offer.peer(), stream, deadline)
+          .receiveFiles(directory, _ -> {}, _ -> {});
     }
   }
 }

@@ -9,14 +9,13 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
-import io.docfed.rpc.ResponseStream;
 import io.docfed.source.mapping.Remapping;
 import io.docfed.source.node.baseline.Adoption;
 import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
-import io.docfed.source.wire.DirectoryTransfer;
+import io.docfed.source.wire.DirectoryReceiver;
 import io.docfed.source.wire.DocumentDecoder;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
@@ -217,12 +216,12 @@ public final class ShardStorage implements AutoCloseable {
    * Replaces the store with a {@link DirectoryTransfer} of a replica's, and leaves it closed. That
    * has the replica's journal too, and so opens as the replica would after a crash.
    */
-  public void replaceWithFiles(ResponseStream stream, LongConsumer progressListener)
+  public void replaceWithFiles(DirectoryReceiver receiver, LongConsumer progressListener)
       throws IOException, InterruptedException {
     Path copy = createTransferPath();
     try {
-      DirectoryTransfer.receiveFiles(
-          stream, copy, StoreProvider.forSource(shard.source())::verifyFile, progressListener);
+      receiver.receiveFiles(
+          copy, StoreProvider.forSource(shard.source())::verifyFile, progressListener);
       moveStoreToPreviousDirectory();
       Files.move(copy, storeDirectory);
       DurableFiles.syncFile(directory);

@@ -19,7 +19,8 @@ import io.docfed.rpc.TrafficClass;
 import io.docfed.source.client.ShardExport;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.node.storage.ShardStorage;
-import io.docfed.source.wire.DirectoryTransfer;
+import io.docfed.source.wire.DirectoryReceiver;
+import io.docfed.source.wire.DirectorySender;
 import io.docfed.source.wire.SourceMethods;
 import java.io.IOException;
 import java.time.Duration;
@@ -135,7 +136,7 @@ public final class ReplicaCopier {
     request.writeVarLong(minCommit);
     try (ResponseStream stream =
         replica.openStream(
-            TrafficClass.FILE_COPY, SourceMethods.COPY_FILES, request.toByteArray(), lifetime)) {
+            TrafficClass.BULK, SourceMethods.COPY_FILES, request.toByteArray(), lifetime)) {
       // The first item also says that the replica is ready.
       byte[] header = stream.readItem();
       boolean mustDeleteStore = false;
@@ -151,7 +152,9 @@ public final class ReplicaCopier {
       }
       // Other nodes may be copying to the same disk. One that still has its store yields to them.
       long extraBytes = mustDeleteStore ? 0 : copyBytes;
-      storage.replaceWithFiles(stream, writtenBytes -> requireFreeBytes(extraBytes - writtenBytes));
+      storage.replaceWithFiles(
+          new DirectoryReceiver(replica, stream, lifetime),
+          writtenBytes -> requireFreeBytes(extraBytes - writtenBytes));
     } catch (DocfedException e) {
       if (e.getCode() == ErrorCode.SOURCE_ERROR) {
         // The replica holds the damage, unless it arose here.
@@ -175,7 +178,7 @@ public final class ReplicaCopier {
     if (freeBytes >= copyBytes + ShardStorage.MIN_FREE_BYTES) {
       return false;
     }
-    long storeBytes = DirectoryTransfer.sumFileBytes(storage.getDirectory());
+    long storeBytes = DirectorySender.sumFileBytes(storage.getDirectory());
     if (freeBytes + storeBytes >= copyBytes && isStoreRedundant()) {
       return true;
     }

@@ -32,7 +32,7 @@ import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.version.VersionedStore;
-import io.docfed.source.wire.DirectoryTransfer;
+import io.docfed.source.wire.DirectorySender;
 import io.docfed.source.wire.DocumentEncoder;
 import io.docfed.source.wire.GeneratedImport;
 import io.docfed.source.wire.LoadChunk;
@@ -64,6 +64,7 @@ public final class TransferService implements AutoCloseable {
   private final CommitLog log;
   private final NodeState state;
   private final ShardStorage storage;
+  private final DirectorySender fileSender = new DirectorySender();
   private final Set<ServerCall> runningCalls = ConcurrentHashMap.newKeySet();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("transfer-", 0).factory());
@@ -83,6 +84,7 @@ public final class TransferService implements AutoCloseable {
     addRoute(routes, SourceMethods.DISCARD_IMPORT, this::discardImport);
     addRoute(routes, SourceMethods.EXPORT, this::export);
     addRoute(routes, SourceMethods.COPY_FILES, this::sendFiles);
+    fileSender.addRoutes(routes);
     addRoute(routes, SourceMethods.VERIFY_FILES, _ -> verifyFiles());
     addRespondingRoute(routes, SourceMethods.LIST_UNMAPPED_DATA, this::listUnmappedData);
   }
@@ -254,8 +256,8 @@ public final class TransferService implements AutoCloseable {
     Path links = storage.createTransferPath();
     try {
       storage.run(data -> data.store.linkFiles(links));
-      sendNumber(call, DirectoryTransfer.sumFileBytes(links));
-      DirectoryTransfer.sendFiles(links, call);
+      sendNumber(call, DirectorySender.sumFileBytes(links));
+      fileSender.offerFiles(links, call);
     } finally {
       DurableFiles.deleteDirectory(links);
     }
