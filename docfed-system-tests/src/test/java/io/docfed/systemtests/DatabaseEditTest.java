@@ -108,6 +108,43 @@ class DatabaseEditTest {
   }
 
   @Test
+  void refusesAUrlThatNamesADatabaseWithoutTheRows() throws Exception {
+    startCluster(original, 1);
+    execute("CREATE DATABASE other");
+    postgres
+        .getServer()
+        .execute(
+            "other",
+            "CREATE TABLE orders (id bigint PRIMARY KEY, state text NOT NULL, placed_at timestamp NOT NULL, total numeric NOT NULL)");
+    ObjectNode edited =
+        editOptions(Json.MAPPER.writeValueAsString(postgres.getServer().getStoreOptions("other")));
+
+    assertThatThrownBy(() -> federation.applyDefinition(edited))
+        .hasMessageContaining("is no copy of its present one");
+  }
+
+  @Test
+  void addsAFieldWhileAnotherPartitionIsStopped() throws Exception {
+    original
+        .withObject("/sources/office")
+        .put("view", "SELECT id, * FROM orders WHERE state = 'OPEN'");
+    original
+        .withObject("/sources/archive")
+        .put("view", "SELECT id, * FROM orders WHERE state = 'CLOSED'");
+    startCluster(original, 1);
+    federation.stopSource("archive");
+    ObjectNode edited = original.deepCopy();
+    edited.withObject("/fields").put("cost", "INTEGER?");
+
+    federation.applyDefinition(edited);
+
+    ObjectNode query =
+        ApiClient.createQuery("SELECT cost FROM orders WHERE state = 'OPEN' ORDER BY id")
+            .put("use_views", false);
+    assertThat(client.sendQuery(query).getColumn("cost")).containsExactly("40", "0");
+  }
+
+  @Test
   void filtersEarlierHistoryByTheAdoptedValueOfAnAddedField() throws Exception {
     startCluster(original, 1);
     client.sendAmendment("orders", 1, Json.parse("{\"set\": {\"total\": 7}}")).requireSuccess();

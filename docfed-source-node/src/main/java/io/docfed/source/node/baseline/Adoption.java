@@ -138,6 +138,12 @@ public final class Adoption {
     return readLatestEntry(shard, log, deadline);
   }
 
+  /** Returns whether the shard has adopted no rows at its first start. */
+  public static boolean beganEmpty(Shard shard, CommitLog log, Deadline deadline) {
+    String checksum = readLatestEntry(shard, log, deadline).checksum();
+    return checksum == null || checksum.equals(EMPTY_CHECKSUM);
+  }
+
   public String describeMissingValues(long commitNumber) {
     return appendRemedy(
         "its database lacks the values that shard %s adopted at commit %d; restore a later dump or backup"

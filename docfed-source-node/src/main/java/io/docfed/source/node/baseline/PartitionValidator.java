@@ -1,10 +1,13 @@
 package io.docfed.source.node.baseline;
 
+import com.google.common.base.Splitter;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.io.Codecs;
+import io.docfed.model.subquery.Atom;
 import io.docfed.source.client.SourceNodeStatus.State;
 import io.docfed.source.client.StatusReason;
 import io.docfed.source.client.StatusReason.Code;
@@ -15,14 +18,18 @@ import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.wire.SourceViews;
+import io.docfed.source.wire.SubqueryCodec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +44,10 @@ import org.slf4j.LoggerFactory;
 public final class PartitionValidator {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionValidator.class);
 
-  /** A journal key of a managed store, and a file in the directory of a read-only one. */
+  /** The journal record with the selections under which a managed store has passed. */
+  private static final String SELECTIONS_KEY = "checked-selections";
+
+  /** A file in the directory of a read-only store, and a journal key of earlier releases. */
   private static final String PASSED_MARKER = "partition-checked";
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
@@ -53,15 +63,7 @@ public final class PartitionValidator {
   private final ShardStorage storage;
   private final Path markerFile;
 
-  /** An external source's views, because wider ones can bring in rows. */
-  private final byte[] markerValue;
-
   public PartitionValidator(PartitionCheck check, ShardStorage storage) {
-    Source source = storage.getShard().source();
-    markerValue =
-        source.store().getProperties().hasExternalDatabase()
-            ? SourceViews.of(source).encode()
-            : new byte[1];
     this.check = check;
     check.skipReadOnlyPartitions();
     this.storage = storage;
@@ -70,13 +72,23 @@ public final class PartitionValidator {
 
   /** Returns why a managed store that has applied the snapshot may not answer yet, or null. */
   public @Nullable StatusReason checkAdoptedRows(Snapshot snapshot, Deadline deadline) {
-    byte[] marker = check.isNeeded() ? storage.call(PartitionValidator::readMarker) : markerValue;
-    if (Arrays.equals(marker, markerValue)) {
+    if (!check.isNeeded()) {
+      return null;
+    }
+    Source source = storage.getShard().source();
+    List<String> selections = encodeSelections(source);
+    String checked =
+        storage.call(data -> Objects.toString(data.readJournalText(SELECTIONS_KEY), ""));
+    if (Splitter.on(' ').splitToList(checked).containsAll(selections)) {
       return null;
     }
     try {
-      // An earlier release recorded a pass without its views.
-      StatusReason problem = marker.length == 1 ? null : check.findMisplacedId(snapshot, deadline);
+      // Earlier releases recorded a pass with the source's views, or without them.
+      byte[] marker = storage.call(PartitionValidator::readMarker);
+      boolean hasPassed =
+          checked.isEmpty()
+              && (marker.length == 1 || Arrays.equals(marker, SourceViews.of(source).encode()));
+      StatusReason problem = hasPassed ? null : check.findMisplacedId(snapshot, deadline);
       if (problem != null) {
         return problem;
       }
@@ -86,10 +98,27 @@ public final class PartitionValidator {
     storage.run(
         data -> {
           data.versions.writeJournal(
-              new JournalUpdate(Map.of(PASSED_MARKER, markerValue), List.of()));
+              new JournalUpdate(
+                  Map.of(
+                      SELECTIONS_KEY,
+                      String.join(" ", selections).getBytes(StandardCharsets.UTF_8)),
+                  List.of(PASSED_MARKER)));
           data.store.sync();
         });
     return null;
+  }
+
+  /**
+   * Returns what decides the shard's ids. Fields do not, and neither do the collections of a
+   * partition of the header, which hides the items without a header.
+   */
+  private static List<String> encodeSelections(Source source) {
+    return source.views().stream()
+        .filter(view -> view.fragment().isHeader() || source.getHeaderSelection().isEmpty())
+        .map(view -> new Atom(view.fragment(), view.selection()))
+        .map(atom -> Codecs.encode(output -> SubqueryCodec.writeAtom(output, atom)))
+        .map(HexFormat.of()::formatHex)
+        .toList();
   }
 
   /** Clients see a node's reason in SOURCE_UNREACHABLE. */

@@ -2,6 +2,7 @@ package io.docfed.source.node.definition;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
@@ -24,16 +25,22 @@ import io.docfed.source.capture.CaptureProvider;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.StatusReason;
 import io.docfed.source.node.SourceNode;
+import io.docfed.source.node.apply.ShardCommits;
+import io.docfed.source.node.baseline.Adoption;
 import io.docfed.source.node.baseline.AdoptionCommits;
 import io.docfed.source.node.baseline.MappingChange;
 import io.docfed.source.node.baseline.PartitionCheck;
+import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +107,7 @@ final class ShardValidation implements AutoCloseable {
         shard.source().isLive()
             ? CaptureProvider.forSource(schema, shard.source()).checkPrerequisites(false)
             : provider.checkSource(schema, shard, adoptsValues);
+    checkReplacedDatabase(deadline);
     if (addsIds()) {
       try (ShardStorage storage = openReadOnly()) {
         if (storage != null) {
@@ -112,6 +120,40 @@ final class ShardValidation implements AutoCloseable {
       }
     }
     isDatabaseChecked = true;
+  }
+
+  /** Refuses another database for a managed shard, unless the log can bring it up to date. */
+  private void checkReplacedDatabase(Deadline deadline) {
+    Map<String, Object> options = shard.source().store().options();
+    if (before == null
+        || before.readOnly()
+        || !StoredMapping.hasManagedDatabase(shard)
+        || Stream.of("url", "database")
+            .allMatch(key -> Objects.equals(before.store().options().get(key), options.get(key)))) {
+      return;
+    }
+    if (StoredMapping.isAdopted(schema, shard)
+        ? !log.containsPosition(ShardData.readLogPosition(provider, schema, shard), deadline)
+        : !(provider.isDatabaseEmpty(schema, shard) && holdsAllRowsInLog(deadline))) {
+      throw new ConfigException(
+          "the new database of shard %s is no copy of its present one, and the commit log cannot fill it; first restore a dump with docfed's side tables into it"
+              .formatted(shard));
+    }
+  }
+
+  private boolean holdsAllRowsInLog(Deadline deadline) {
+    long lastCommit = log.readSnapshot(deadline).getLastCommit(shard);
+    return Adoption.beganEmpty(shard, log, deadline)
+        && Iterables.all(
+            new ShardCommits(log, shard, LogPosition.START, lastCommit, deadline),
+            commit ->
+                switch (commit) {
+                  case Commit.Baseline _ -> false;
+                  case Commit.Import imported ->
+                      imported.manifestsByShard().getOrDefault(shard.getName(), new byte[0]).length
+                          > 0;
+                  default -> true;
+                });
   }
 
   /**
