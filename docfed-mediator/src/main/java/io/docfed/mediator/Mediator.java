@@ -121,15 +121,16 @@ public final class Mediator implements AutoCloseable {
 
   /** Returns an importer for one import. */
   public Importer createImporter(Deadline deadline, Consumer<String> progress) {
-    return new Importer(
+    Importer importer = new Importer(
         federation,
         sources.reader(),
         sources.writer(),
         commitLog,
         temporaryDirectory,
-        deadline,
-        progress);
-  }
+        deadline, progress);
+ importer.setViews(sources.views()::beginImport);
+ return importer;
+ }
 
   /** Returns what this mediator serves to other mediators. */
   public Routes createPeerRoutes(AdmissionController admission) {

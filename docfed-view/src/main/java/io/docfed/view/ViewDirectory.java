@@ -1,5 +1,6 @@
 package io.docfed.view;
 
+import io.docfed.mediator.load.ViewImport;
 import io.docfed.model.id.IdRange;
 import io.docfed.rpc.Peer;
 import io.docfed.view.summary.HeaderWrites;
@@ -39,4 +40,10 @@ public interface ViewDirectory {
    * Returns what the recent commits wrote in a shard's range, from about the first such call on.
    */
   HeaderWrites getHeaderWrites(IdRange range);
+
+
+  /** Returns what stages imports at all processes that store views. */
+  default ViewImport.Factory getImportFactory() {
+    return (_, _) -> ViewImport.NONE;
+  }
 }

@@ -83,6 +83,11 @@ public final class AmendmentJournal implements Closeable {
             body.path("version").asLong()));
   }
 
+  /** Every dossier of an import has its snapshot as the version. */
+  public void recordImport(Amendment imported, long snapshot) {
+    recordEntry(new Entry(imported, State.COMMITTED, snapshot, snapshot));
+  }
+
   public void recordAbort(Amendment amendment) {
     recordEntry(new Entry(amendment, State.ABORTED, 0, 0));
   }
@@ -132,7 +137,7 @@ public final class AmendmentJournal implements Closeable {
 
   private synchronized void applyEntry(Entry entry) {
     Amendment amendment = entry.amendment();
-    lastUsedId = Math.max(lastUsedId, amendment.dossierId());
+    lastUsedId = Math.max(lastUsedId, amendment.computeLastId());
     if (entry.state() == State.UNKNOWN) {
       unknownAmendments.put(amendment.amendmentId(), amendment);
     } else if (unknownAmendments.remove(amendment.amendmentId()) != null

@@ -1,5 +1,7 @@
 package io.docfed.benchmark.check;
 
+import com.google.common.primitives.Longs;
+import io.docfed.benchmark.workload.Amendment;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -42,6 +44,7 @@ public final class ReferenceEvaluator {
   private final CustomsGenerator data;
   private final Map<Long, TreeMap<Long, State>> statesById = new HashMap<>();
   private final long[] amendedIds;
+ private final TreeMap<Long, AmendmentJournal.Entry> importsByFirstId = new TreeMap<>();
 
   public ReferenceEvaluator(CustomsGenerator data, List<AmendmentJournal.Entry> commits) {
     this.data = data;
@@ -49,8 +52,11 @@ public final class ReferenceEvaluator {
         Comparator.comparingLong(AmendmentJournal.Entry::snapshot)
             .thenComparingLong(AmendmentJournal.Entry::version);
     for (AmendmentJournal.Entry commit : commits.stream().sorted(commitOrder).toList()) {
-      TreeMap<Long, State> states =
-          statesById.computeIfAbsent(commit.amendment().dossierId(), _ -> new TreeMap<>());
+      if (commit.amendment().kind() == Amendment.Kind.IMPORT) {
+        importsByFirstId.put(commit.amendment().dossierId(), commit);
+        continue;
+      }
+      TreeMap<Long, State> states = statesById.computeIfAbsent(commit.amendment().dossierId(), _ -> new TreeMap<>());
       Revision previous =
           states.isEmpty() ? Revision.NONE : states.lastEntry().getValue().revision();
       states.put(
@@ -65,8 +71,10 @@ public final class ReferenceEvaluator {
 
   /** Returns the highest id that exists after all the amendments. */
   public long getMaxId() {
-    return Math.max(
-        data.getDossierCount(), amendedIds.length == 0 ? 0 : amendedIds[amendedIds.length - 1]);
+    return Longs.max(
+        data.getDossierCount(),
+        amendedIds.length == 0 ? 0 : amendedIds[amendedIds.length - 1],
+        importsByFirstId.isEmpty() ? 0 : importsByFirstId.lastEntry().getValue().amendment().computeLastId());
   }
 
   /** Returns the expected rows. Only dossiers that have been amended have {@code _version}. */
@@ -137,7 +145,7 @@ public final class ReferenceEvaluator {
         deadline.check();
       }
       Revision revision = Revision.NONE;
-      boolean exists = id <= data.getDossierCount();
+      boolean exists = id <= data.getDossierCount() || findImportedState(id, snapshot).snapshot() > 0;
       if (amendedIndex >= 0 && amendedIds[amendedIndex] == id) {
         amendedIndex--;
         State state = findState(id, snapshot);
@@ -155,7 +163,15 @@ public final class ReferenceEvaluator {
   private State findState(long id, long snapshot) {
     TreeMap<Long, State> states = statesById.get(id);
     Map.Entry<Long, State> entry = states == null ? null : states.floorEntry(snapshot);
-    return entry == null ? GENERATED : entry.getValue();
+    return entry == null ? findImportedState(id, snapshot) : entry.getValue();
+  }
+
+  private State findImportedState(long id, long snapshot) {
+    Map.Entry<Long, AmendmentJournal.Entry> floor = importsByFirstId.floorEntry(id);
+    AmendmentJournal.Entry commit = floor == null ? null : floor.getValue();
+    return commit != null && id <= commit.amendment().computeLastId() && commit.snapshot() <= snapshot
+        ? new State(commit.snapshot(), commit.version(), Revision.NONE)
+        : GENERATED;
   }
 
   private JsonNode buildRow(long id, long snapshot) {

@@ -27,7 +27,9 @@ public final class BlockingClient {
     }
   }
 
-  private final Target target;
+  private static final int STREAM_CHUNK_BYTES = 64 << 10;
+
+ private final Target target;
   private final Duration timeout;
   private final AtomicInteger requestCount = new AtomicInteger();
 
@@ -58,6 +60,22 @@ public final class BlockingClient {
       output.write(body);
     } catch (ConnectException e) {
       throw new IOException("cannot connect to " + connection.getURL() + ": " + e.getMessage(), e);
+    }
+    return readResponse(connection);
+  }
+
+  /** Writes a request's body. */
+  interface BodyWriter {
+    void writeBody(OutputStream output) throws IOException;
+  }
+
+  /** Sends a body of any size without buffering it. */
+  Response postStream(String path, BodyWriter writer) throws IOException {
+    HttpURLConnection connection = openConnection(path, requestCount.getAndIncrement());
+    connection.setDoOutput(true);
+    connection.setChunkedStreamingMode(STREAM_CHUNK_BYTES);
+    try (OutputStream output = connection.getOutputStream()) {
+      writer.writeBody(output);
     }
     return readResponse(connection);
   }

@@ -50,6 +50,7 @@ public final class LoadDriver {
   private final BlockingClient client;
   private final SplittableRandom random;
   private @Nullable SearchTrace trace;
+ private ImportTraffic.Settings imports = ImportTraffic.Settings.NONE;
 
   /**
    * Throws IOException if the cluster does not hold the data that the generator and journal
@@ -102,8 +103,7 @@ public final class LoadDriver {
               mock,
               MOCK_RUN_RATE,
               Duration.ZERO,
-              new RunChecks(mock),
-              null,
+              new RunChecks(mock), null, ImportTraffic.Settings.NONE,
               new SplittableRandom(0));
     }
   }
@@ -120,7 +120,7 @@ public final class LoadDriver {
         rate,
         warmUp);
     RunChecks checks = new RunChecks(workload);
-    RunRecorder recorder = sendTraffic(workload, rate, warmUp, checks, trace, random);
+    RunRecorder recorder = sendTraffic(workload, rate, warmUp, checks, trace, imports, random);
     List<CheckResult> results = checks.finishChecks();
     resolveAmendments();
     return recorder.buildReport(rate, checks.verifySamples(), results);
@@ -131,13 +131,17 @@ public final class LoadDriver {
     this.trace = trace;
   }
 
+  /** Has later runs import new dossiers. */
+  public void setImports(ImportTraffic.Settings settings) {
+    imports = settings;
+  }
+
   private static RunRecorder sendTraffic(
       Workload workload,
       double rate,
       Duration warmUp,
       RunChecks checks,
-      @Nullable SearchTrace trace,
-      SplittableRandom random)
+      @Nullable SearchTrace trace, ImportTraffic.Settings imports, SplittableRandom random)
       throws IOException, InterruptedException {
     LoadSettings settings = workload.settings();
     boolean hasEpoll = Epoll.isAvailable();
@@ -173,7 +177,8 @@ public final class LoadDriver {
               .map(worker -> worker.startTraffic(recorder, workerRate, amendmentRate))
               .toList();
       Runnable awaitProbes = checks.startProbes(recorder.getEndTime(), random.split());
-      try (var _ = new HugeFetcher(workload, recorder);
+      try (var _ = new ImportTraffic(workload, imports, recorder);
+ var _ = new HugeFetcher(workload, recorder);
           var _ = new OwnerTraffic(workload, recorder, random.split())) {
         recorder.awaitEnd();
         finishes.forEach(CompletableFuture::join);
@@ -204,8 +209,10 @@ public final class LoadDriver {
 
   private boolean tryResend(Amendment amendment) {
     try {
-      BlockingClient.Response response =
-          client.postJson("/v1/amendments", amendment.encodeRequest(workload.data()));
+      if (amendment.kind() == Amendment.Kind.IMPORT) {
+        return ImportTraffic.tryResolveImport(client, workload, amendment);
+      }
+      BlockingClient.Response response = client.postJson("/v1/amendments", amendment.encodeRequest(workload.data()));
       if (response.status() == 200) {
         workload.journal().recordCommit(amendment, Json.parseTree(response.body()));
       }

@@ -33,7 +33,9 @@ public record Amendment(String amendmentId, Kind kind, long dossierId, long bits
     /** Port, tariff and treasury. */
     REASSESS(30),
     /** Port, tariff, treasury and lab. */
-    INSPECT(15);
+    INSPECT(15),
+ /** An import of {@code bits} new dossiers, from {@code dossierId} on. It is never drawn. */
+ IMPORT(0);
 
     final int percent;
 
@@ -44,13 +46,17 @@ public record Amendment(String amendmentId, Kind kind, long dossierId, long bits
 
   private static final int ADDED_INSPECTION_NUMBER = 3;
 
+  public long computeLastId() {
+    return kind == Kind.IMPORT ? dossierId + bits - 1 : dossierId;
+  }
+
   public Revision computeRevision(CustomsGenerator data) {
     LineItem item = new RevisedDossier(data, dossierId, Revision.NONE).generateAmendableItem();
     double factor = 0.5 + Hashes.toFraction(hash(bits, 1));
     long value = 1 + (long) (item.itemValue() * factor);
     long duty = 1 + (long) (item.duty() * factor);
     return switch (kind) {
-      case CREATE -> Revision.NONE;
+      case CREATE, IMPORT -> Revision.NONE;
       case MOVE -> new Revision(selectOtherPort(data), null, value, null, null, null);
       case REVALUE -> new Revision(null, null, value, null, null, null);
       case SETTLE ->

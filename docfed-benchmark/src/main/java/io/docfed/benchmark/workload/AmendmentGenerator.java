@@ -1,5 +1,6 @@
 package io.docfed.benchmark.workload;
 
+import java.util.stream.Stream;
 import io.docfed.benchmark.customs.AliasTable;
 import io.docfed.benchmark.customs.ZipfDistribution;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.random.RandomGenerator;
 
 /** Draws amendments on dossiers that are Zipf(1.0) from the newest generated one. Thread-safe. */
 public final class AmendmentGenerator {
-  private static final List<Amendment.Kind> KINDS = List.of(Amendment.Kind.values());
+  private static final List<Amendment.Kind> KINDS = Stream.of(Amendment.Kind.values()).filter(kind -> kind.percent > 0).toList();
   private static final AliasTable KIND_TABLE =
       new AliasTable(KINDS.stream().mapToDouble(kind -> kind.percent).toArray());
 
@@ -33,5 +34,10 @@ public final class AmendmentGenerator {
             ? lastCreatedId.incrementAndGet()
             : dossierCount - ages.sampleIndex(random.nextLong());
     return new Amendment(idPrefix + sequenceNumber.incrementAndGet(), kind, id, random.nextLong());
+  }
+
+
+  public Amendment createImport(long importedCount) {
+    return new Amendment(idPrefix + sequenceNumber.incrementAndGet(), Amendment.Kind.IMPORT, lastCreatedId.getAndAdd(importedCount) + 1, importedCount);
   }
 }

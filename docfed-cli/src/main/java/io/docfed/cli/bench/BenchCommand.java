@@ -1,5 +1,6 @@
 package io.docfed.cli.bench;
 
+import io.docfed.benchmark.driver.ImportTraffic;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.docfed.benchmark.check.AmendmentJournal;
@@ -113,6 +114,15 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Also write each measured search's times, for docfed bench breakdown.")
   private @Nullable Path traceFile;
 
+  @Option(names = "--import-rate", paramLabel = "R", description = "Imports of new dossiers a second. They need an administrator's token.")
+  private double importRate;
+
+  @Option(names = "--import-size", paramLabel = "N", defaultValue = "100", description = "The dossiers of each such import. Default: ${DEFAULT-VALUE}.")
+  private int importSize;
+
+  @Option(names = "--large-import", paramLabel = "N", description = "Also import N new dossiers at once, when the warm-up ends.")
+  private long largeImportSize;
+
   @Option(
       names = "--label",
       paramLabel = "TEXT",
@@ -155,6 +165,7 @@ public final class BenchCommand implements Callable<Integer> {
               rate -> {
                 LoadDriver driver = prepareDriver(target, data, journal);
                 driver.setTrace(trace);
+ driver.setImports(new ImportTraffic.Settings(importRate, importSize, largeImportSize));
                 return runAtRate(driver, rate);
               });
       int unknownCount = journal.listUnknownAmendments().size();

@@ -1,5 +1,6 @@
 package io.docfed.cli.cluster;
 
+import io.docfed.view.node.ViewImportClient;
 import io.docfed.benchmark.customs.CustomsDataSet;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
@@ -136,8 +137,8 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
               cluster.getDirectory().getRunDirectory(),
               Deadline.createUnlimited(),
               progress::update);
-      if (marker != null) {
-        importer.setImportIdListener(importId -> marker.recordImport(importId, inputDescription));
+      importer.setViews(new ViewImportClient(config.federation(), config.getTopology(), transport, log));
+ if (marker != null) { importer.setImportIdListener(importId -> marker.recordImport(importId, inputDescription));
       }
       Importer.Result result = action.run(importer);
       completeImport(result.snapshot(), result.shards(), dataSetText, progress);

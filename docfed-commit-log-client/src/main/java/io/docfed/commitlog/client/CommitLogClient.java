@@ -1,5 +1,6 @@
 package io.docfed.commitlog.client;
 
+import io.docfed.commitlog.ImportedIds;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -309,6 +310,10 @@ final class CommitLogClient implements CommitLog {
             case Commit.Baseline other when other.baselineId().equals(change.id()) -> {
               return other.getNumber();
             }
+            case Commit.Import other
+                when change instanceof CommitRecord.Import own
+                    && ImportedIds.isListed(other)
+                    && ImportedIds.proveDisjoint(this, other, own.idBounds(), isImported, deadline) -> {}
             case Commit.Import _, Commit.Baseline _ ->
                 throw new DocfedException(
                     ErrorCode.VERSION_CONFLICT,

@@ -1,5 +1,8 @@
 package io.docfed.mediator.load;
 
+import com.google.common.collect.Iterators;
+import io.docfed.commitlog.ImportedIds;
+import java.util.ArrayList;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -65,6 +68,7 @@ public final class Importer {
   private final StoredIds storedIds;
   private final Consumer<String> progress;
   private Consumer<String> importIdListener = _ -> {};
+  private ViewImport.Factory views = (_, _) -> ViewImport.NONE;
 
   /**
    * A committed import.
@@ -98,6 +102,11 @@ public final class Importer {
   /** The listener gets each import's id before anything is staged under it. */
   public void setImportIdListener(Consumer<String> listener) {
     importIdListener = listener;
+  }
+
+  /** Makes the imports of files stage their documents at the materialized views too. */
+  public void setViews(ViewImport.Factory factory) {
+    views = factory;
   }
 
   /**
@@ -143,7 +152,7 @@ public final class Importer {
     List<Shard> shards =
         federation.getShards().stream().filter(shard -> shard.source().isManaged()).toList();
     long number;
-    try (StagedImport staged = beginImport(importId)) {
+    try (StagedImport staged = beginImport(importId, ViewImport.NONE)) {
       generateShards(staged, shards, generatorName, parameters);
       number = staged.commit(checkedSnapshot, range, range::contains);
     }
@@ -161,9 +170,9 @@ public final class Importer {
     return new Result(documentCount, number, shards);
   }
 
-  private StagedImport beginImport(String importId) {
+  private StagedImport beginImport(String importId, ViewImport viewImport) {
     importIdListener.accept(importId);
-    return new StagedImport(federation, writer, log, importId, deadline);
+    return new StagedImport(federation, writer, log, importId, viewImport, deadline);
   }
 
   private void generateShards(
@@ -217,7 +226,8 @@ public final class Importer {
   }
 
   private Result importDocuments(DocumentInput input) throws IOException {
-    StagedImport staged = beginImport(UUID.randomUUID().toString());
+    String importId = ImportedIds.createImportId();
+ StagedImport staged = beginImport(importId, views.beginImport(importId, deadline));
     try (staged;
         IdSorter ids = new IdSorter(federation.getSchema(), temporaryDirectory)) {
       long documentCount = stageDocuments(input, staged, ids);
@@ -228,7 +238,11 @@ public final class Importer {
       IdRange idBounds = checkIdsAreNew(ids, input.getFileName());
       progress.accept(
           String.format(Locale.ROOT, "%,d documents read, building indexes", documentCount));
-      runForEach(staged.listShards(), staged::finishShard);
+      List<Runnable> tasks = new ArrayList<>();
+      staged.listShards().forEach(shard -> tasks.add(() -> staged.finishShard(shard)));
+      tasks.add(() -> staged.uploadIds(Iterators.transform(ids.iterateEntries(), IdSorter.Entry::id), documentCount));
+      tasks.add(staged::finishViews);
+      runForEach(tasks, Runnable::run);
       return new Result(
           documentCount,
           staged.commit(checkedSnapshot, idBounds, id -> ids.findEntry(id) != null),
@@ -338,10 +352,9 @@ public final class Importer {
     return federation.getSchema().identityName() + " " + id;
   }
 
-  private static void runForEach(List<Shard> shards, Consumer<Shard> action) {
+  private static <T> void runForEach(List<T> inputs, Consumer<T> action) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      shards.stream()
-          .map(shard -> executor.submit(() -> action.accept(shard)))
+      inputs.stream().map(input -> executor.submit(() -> action.accept(input)))
           .toList()
           .forEach(Importer::awaitTask);
     }

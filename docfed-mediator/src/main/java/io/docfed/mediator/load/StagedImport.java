@@ -1,5 +1,7 @@
 package io.docfed.mediator.load;
 
+import io.docfed.commitlog.ImportedIds;
+import java.util.Iterator;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DefinitionChangedException;
@@ -36,6 +38,7 @@ final class StagedImport implements AutoCloseable {
   private final ShardWriter writer;
   private final CommitLog log;
   private final String importId;
+ private final ViewImport views;
   private final Deadline deadline;
   private final Map<Shard, ShardImport> parts = new ConcurrentHashMap<>();
   private final Map<Shard, Load> loads = new ConcurrentHashMap<>();
@@ -48,6 +51,7 @@ final class StagedImport implements AutoCloseable {
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("import-lease").factory());
   private volatile boolean mayHaveCommitted;
+ private volatile boolean hasLoggedIds;
 
   private record Load(BulkLoad target, ReentrantLock lock) {}
 
@@ -55,8 +59,8 @@ final class StagedImport implements AutoCloseable {
       Federation federation,
       ShardWriter writer,
       CommitLog log,
-      String importId,
-      Deadline deadline) {
+      String importId, ViewImport views, Deadline deadline) {
+ this.views = views;
     this.log = log;
     this.federation = federation;
     this.writer = writer;
@@ -86,7 +90,7 @@ final class StagedImport implements AutoCloseable {
   }
 
   private boolean hasLoggedChunks() {
-    return loads.values().stream().anyMatch(load -> load.target() instanceof LoggedLoad);
+    return hasLoggedIds || loads.values().stream().anyMatch(load -> load.target() instanceof LoggedLoad);
   }
 
   /** Stops renewing the lease. */
@@ -127,11 +131,9 @@ final class StagedImport implements AutoCloseable {
         try {
           load.target().add(part);
         } finally {
-          load.lock().unlock();
-        }
-      }
-    }
-  }
+          load.lock().unlock(); } } }
+ views.addDocument(document);
+ }
 
   private BulkLoad beginLoad(Shard shard) {
     ShardImport part = getPart(shard);
@@ -143,6 +145,16 @@ final class StagedImport implements AutoCloseable {
 
   List<Shard> listShards() {
     return List.copyOf(parts.keySet());
+  }
+
+  /** See {@link ImportedIds#uploadIds}. */
+  void uploadIds(Iterator<DocumentId> ids, long idCount) {
+    hasLoggedIds = true;
+    ImportedIds.uploadIds(log, importId, ids, idCount, deadline);
+  }
+
+  void finishViews() {
+    views.finish();
   }
 
   /** Makes a shard's part durable. */
@@ -226,7 +238,8 @@ final class StagedImport implements AutoCloseable {
   void discardUnlessCommitted() {
     loads.values().forEach(load -> load.target().close());
     if (!mayHaveCommitted) {
-      parts.values().forEach(ShardImport::discard);
+      views.discard();
+ parts.values().forEach(ShardImport::discard);
       if (hasLoggedChunks()) {
         deleteLoggedChunks();
       }

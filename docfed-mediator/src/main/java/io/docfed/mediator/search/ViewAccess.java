@@ -1,5 +1,7 @@
 package io.docfed.mediator.search;
 
+import io.docfed.mediator.load.ViewImport;
+import io.docfed.model.Deadline;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.RowCopies;
 import io.docfed.mediator.read.ItemAggregation;
@@ -19,6 +21,11 @@ public interface ViewAccess {
   /** See {@link io.docfed.mediator.amendment.LocationHint}. */
   default @Nullable Row predictLocation(DocumentId id, Snapshot snapshot) {
     return null;
+  }
+
+  /** See {@link ViewImport.Factory}. */
+  default ViewImport beginImport(String importId, Deadline deadline) {
+    return ViewImport.NONE;
   }
 
   /** Answers from the views what they cover, and the rest from the sources. For one thread. */

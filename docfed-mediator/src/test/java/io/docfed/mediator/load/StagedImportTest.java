@@ -44,7 +44,7 @@ class StagedImportTest {
     ShardWriter writer = new StagingShards(federation);
 
     try (StagedImport staged =
-        new StagedImport(federation, writer, log, "id", Deadline.createUnlimited())) {
+        new StagedImport(federation, writer, log, "id", ViewImport.NONE, Deadline.createUnlimited())) {
       staged.addDocument(
           new Document(DocumentId.of(1), List.of(List.of(Row.of(0L, 5L)))),
           new Location("orders.csv", 1));
@@ -72,7 +72,7 @@ class StagedImportTest {
             federation,
             writer,
             InMemoryCommitLogs.create(federation),
-            "id",
+            "id", ViewImport.NONE,
             Deadline.createUnlimited())) {
       var _ = staged.restartPart(federation.getShards().getFirst());
 
@@ -87,7 +87,7 @@ class StagedImportTest {
     Deadline deadline = Deadline.createUnlimited();
     IdRange ids = IdRange.closed(DocumentId.of(1), DocumentId.of(1));
 
-    try (StagedImport staged = new StagedImport(federation, shards, shards.log, "id", deadline)) {
+    try (StagedImport staged = new StagedImport(federation, shards, shards.log, "id", ViewImport.NONE, deadline)) {
       staged.addDocument(
           new Document(DocumentId.of(1), List.of(List.of(Row.of(0L, 5L)))),
           new Location("orders.csv", 1));

@@ -35,6 +35,9 @@ public record MaterializedView(
     List<Source> excludedPartitions,
     Placement placement) {
 
+  /** A slice's store has positions between those of commits, for writes that belong to none. */
+  public static final int POSITIONS_PER_COMMIT = 1024;
+
   /** Where the slices of a view are kept. */
   public enum Placement {
     /** On view nodes if the cluster has some, and otherwise in every mediator. */

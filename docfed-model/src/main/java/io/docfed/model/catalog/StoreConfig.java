@@ -33,6 +33,15 @@ public record StoreConfig(
    */
   public static final String DERIVE_INDEXES = "derive_indexes";
 
+  /**
+   * Set only for the store of a materialized view, whose positions are finer than commit numbers.
+   * An imported document's {@code _version} is its position divided by this. The value is no scalar,
+   * so no federation file can set it.
+   */
+  public record PositionsPerCommit(int count) {
+    public static final String KEY = "positions_per_commit";
+  }
+
   public static final StoreConfig EMBEDDED =
       new StoreConfig(EMBEDDED_TYPE, List.of(), List.of(), Map.of());
 

@@ -27,8 +27,10 @@ public final class ImportEndpoint {
 
   private final Supplier<Mediator> mediator;
 
-  /** An import bounds its own memory, outside the budget of requests, so only one may run. */
-  private final Semaphore permit = new Semaphore(1);
+  /** An import bounds its own memory, outside the budget of requests. Small ones pass a large one. */
+  private static final int MAX_IMPORT_COUNT = 2;
+
+  private final Semaphore permit = new Semaphore(MAX_IMPORT_COUNT);
 
   public ImportEndpoint(Supplier<Mediator> mediator) {
     this.mediator = mediator;
@@ -43,7 +45,7 @@ public final class ImportEndpoint {
   private void importBody(Exchange exchange) throws IOException {
     if (!permit.tryAcquire()) {
       throw new DocfedException(
-          ErrorCode.OVERLOADED, "another import runs on this mediator; retry later");
+          ErrorCode.OVERLOADED, MAX_IMPORT_COUNT + " imports already run on this mediator; retry later");
     }
     try {
       Deadline deadline = exchange.request().start(Duration.ofDays(7).toMillis()).getDeadline();

@@ -1,5 +1,6 @@
 package io.docfed.store.embedded;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.model.DocfedException;
@@ -36,7 +37,7 @@ public final class EmbeddedStoreProvider implements StoreProvider {
   }
 
   private static void checkOptions(Shard shard) {
-    Map<String, Object> options = shard.source().store().options();
+    Map<String, Object> options = Maps.filterValues(shard.source().store().options(), value -> !(value instanceof StoreConfig.PositionsPerCommit));
     if (!Set.of(StoreConfig.DERIVE_INDEXES).containsAll(options.keySet())
         || !(options.getOrDefault(StoreConfig.DERIVE_INDEXES, true) instanceof Boolean)) {
       throw new DocfedException(

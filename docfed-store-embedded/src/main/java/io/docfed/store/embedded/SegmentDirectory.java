@@ -42,7 +42,7 @@ record SegmentDirectory(
   }
 
   Segment openSegment(Path file, long importPosition) throws IOException {
-    return Segment.open(file, schema.schema(), importPosition, validator);
+    return Segment.open(file, schema.schema(), new Segment.Attachment(importPosition, schema.toCommitNumber(importPosition)), validator);
   }
 
   /** Opens the files. The caller releases the segments. */

@@ -68,6 +68,11 @@ public record BuildSettings(
     return Math.clamp((long) (documentCount / SLICES_PER_SHARD), minSliceSize, maxSliceSize);
   }
 
+  /** Returns the most documents of one commit that a slice fetches one batch at a time. */
+  public int getMaxGapCount() {
+    return getBatchSize();
+  }
+
   int getBatchSize() {
     return Math.min(MAX_BATCH_SIZE, minSliceSize);
   }

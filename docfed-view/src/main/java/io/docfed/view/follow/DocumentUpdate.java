@@ -30,6 +30,20 @@ import org.jspecify.annotations.Nullable;
  * view only sums are not kept.
  */
 final class DocumentUpdate {
+  /** What the commit says about the document beside its row changes. */
+  enum Kind {
+    CREATION,
+    CHANGE,
+    /** The changes are so large that reading them would delay later commits. */
+    LARGE_CHANGE,
+    /** One document of a bulk capture, which does not say whether it creates it. */
+    BULK_PART;
+
+    static Kind of(Commit.Amendment amendment) {
+      return amendment.isChunked() ? LARGE_CHANGE : amendment.info().kind() == AmendmentInfo.Kind.CREATE ? CREATION : CHANGE;
+    }
+  }
+
   private record ItemKey(int fragmentIndex, Object key) {}
 
   private final Federation federation;
@@ -38,7 +52,9 @@ final class DocumentUpdate {
   private final boolean mayOmitHeader;
 
   private final MaterializedView view;
-  private final Commit.Amendment commit;
+  private final DocumentId id;
+ private final long commitNumber;
+ private final Kind kind;
 
   private final Map<ItemKey, RowChange> itemChanges = new LinkedHashMap<>();
   private final List<StoredAggregate.Value> aggregateDeltas;
@@ -53,31 +69,29 @@ final class DocumentUpdate {
   DocumentUpdate(
       Federation federation,
       MaterializedView view,
-      Commit.Amendment commit,
-      boolean mayOmitHeader) {
+      DocumentId id, long commitNumber, Kind kind, boolean mayOmitHeader) {
     this.federation = federation;
     this.mayOmitHeader = mayOmitHeader;
     this.view = view;
-    this.commit = commit;
+    this.id = id;
+ this.commitNumber = commitNumber;
+ this.kind = kind;
 
     aggregateDeltas =
         new ArrayList<>(Collections.nCopies(view.aggregates().size(), StoredAggregate.Value.EMPTY));
   }
 
   DocumentId getId() {
-    return commit.documentId();
-  }
-
-  LogPosition getPosition() {
-    return commit.position();
-  }
+    return id;
+ }
 
   void addChanges(Source source, List<RowChange> changes) {
     boolean isExcluded = view.excludedPartitions().contains(source);
     for (RowChange change : changes) {
       Fragment fragment = view.schema().getFragment(change.fragmentIndex());
       needsFetch |= source.isLive() && mayHaveDuplicate(source, fragment, change);
-      if (isExcluded) {
+      needsFetch |= kind == Kind.BULK_PART && fragment.isHeader() && change.before() == null;
+ if (isExcluded) {
         leavesExcludedPartition |= fragment.isHeader() && change.after() == null;
       } else if (!fragment.isHeader()) {
         testFilter(change);
@@ -129,16 +143,13 @@ final class DocumentUpdate {
     }
   }
 
-  /**
-   * Returns whether the document must be fetched again, because its changes are ambiguous, or so
-   * large that reading them would delay later commits.
-   */
+  /** Returns whether the document must be fetched again, because its changes are ambiguous or large. */
   boolean needsFetch() {
-    return needsFetch || commit.isChunked();
+    return needsFetch || kind == Kind.LARGE_CHANGE;
   }
 
   boolean isCreation() {
-    return commit.info().kind() == AmendmentInfo.Kind.CREATE;
+    return kind == Kind.CREATION;
   }
 
   /**
@@ -178,7 +189,7 @@ final class DocumentUpdate {
             view.createStoredHeader(
                 header != null
                     ? header
-                    : requireNonNull(storedHeader).with(Schema.VERSION_FIELD, commit.getNumber()),
+                    : requireNonNull(storedHeader).with(Schema.VERSION_FIELD, commitNumber),
                 aggregates)));
     return changes;
   }

@@ -1,5 +1,8 @@
 package io.docfed.view.follow;
 
+import com.google.common.collect.Maps;
+import io.docfed.model.id.DocumentId;
+import io.docfed.view.build.BuildSettings;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -23,29 +26,27 @@ import java.util.stream.Collectors;
 final class PageReplay {
   private final Federation federation;
   private final CommitLog log;
-  private final int maxRowCount;
-  private final boolean hasLiveSource;
-  private final Map<String, Source> sourcesByShard;
+  private final BuildSettings settings;
+  private final DocumentUpdates documentUpdates;
+  private final BulkCommitReader bulkCommits;
 
-  PageReplay(Federation federation, CommitLog log, int maxRowCount) {
+  PageReplay(Federation federation, CommitLog log, BuildSettings settings) {
     this.federation = federation;
     this.log = log;
-    this.maxRowCount = maxRowCount;
-    hasLiveSource = !federation.listLiveSources().isEmpty();
-    sourcesByShard =
-        federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::source));
+    this.settings = settings;
+    documentUpdates = new DocumentUpdates(federation);
+    bulkCommits = new BulkCommitReader(log, documentUpdates, settings);
   }
 
   SliceWriter createWriter(Slice slice) {
-    return new SliceWriter(federation, slice, maxRowCount);
+    return new SliceWriter(federation, slice, settings);
   }
 
   /**
    * Reads the next page, and applies it to the slices that {@code writers} returns by then, except
    * any for which the page may lack commits.
    */
-  CommitPage replayPage(
-      Supplier<List<SliceWriter>> writers, IdRange range, LogPosition after, Deadline deadline) {
+  CommitPage replayPage(Supplier<List<SliceWriter>> writers, IdRange range, LogPosition after, Deadline deadline) {
     CommitPage page = log.readRangeCommits(range, after, deadline);
     List<SliceWriter> receivers =
         writers.get().stream()
@@ -54,70 +55,59 @@ final class PageReplay {
                     writer.getSlice().getState().position().number() >= after.number()
                         && IdRanges.contains(range, writer.getSlice().getRange()))
             .toList();
-    Map<SliceWriter, List<DocumentUpdate>> updates = new HashMap<>();
+    Map<SliceWriter, List<SliceUpdate>> updates = new HashMap<>();
     for (Commit commit : page.commits()) {
-      switch (commit) {
-        case Commit.Import imported -> discardSlices(receivers, imported.idBounds(), commit);
-        case Commit.BulkCapture capture -> discardSlices(receivers, capture.idBounds(), commit);
-        case Commit.Baseline baseline -> discardSlices(receivers, baseline.idBounds(), commit);
-        case Commit.DocumentChanges changes ->
-            changes
-                .amendments()
-                .forEach(amendment -> collectUpdates(receivers, amendment, updates));
-        case Commit.Fence _, Commit.DefinitionChange _ -> {}
-      }
+      readUpdates(receivers, commit, deadline)
+          .forEach((writer, update) -> updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(update));
     }
     for (SliceWriter writer : receivers) {
-      writer
-          .getSlice()
-          .runOrDiscard(
-              () -> writer.applyUpdates(updates.getOrDefault(writer, List.of()), page.position()));
+      writer.getSlice().runOrDiscard(() -> writer.applyUpdates(updates.getOrDefault(writer, List.of()), page.position()));
     }
     return page;
   }
 
-  private static void discardSlices(List<SliceWriter> writers, IdRange ids, Commit commit) {
-    for (SliceWriter writer : listAffected(writers, ids, commit.getNumber())) {
-      writer
-          .getSlice()
-          .discard("commit " + commit.getNumber() + " changed unlisted ids in its range");
-    }
-  }
-
-  private void collectUpdates(
-      List<SliceWriter> writers,
-      Commit.Amendment commit,
-      Map<SliceWriter, List<DocumentUpdate>> updates) {
-    List<DocumentUpdate> collected = new ArrayList<>();
-    for (SliceWriter writer :
-        listAffected(
-            writers,
-            IdRange.closed(commit.documentId(), commit.documentId()),
-            commit.getNumber())) {
-      collected.add(
-          new DocumentUpdate(federation, writer.getSlice().getView(), commit, hasLiveSource));
-      updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(collected.getLast());
-    }
-    if (collected.isEmpty() || commit.isChunked()) {
-      return;
-    }
-    for (ShardChange change : commit.changes()) {
-      Source source = sourcesByShard.get(change.shardName());
-      // A slice that replays the commits of a removed source is about to be discarded.
-      if (source == null) {
-        continue;
+  private Map<SliceWriter, SliceUpdate> readUpdates(List<SliceWriter> writers, Commit commit, Deadline deadline) {
+    return switch (commit) {
+      // A slice outside the bounds may have staged that it gets no document.
+      case Commit.Import imported -> bulkCommits.readImport(listAffected(writers, IdRange.ALL, commit), imported, deadline);
+      case Commit.BulkCapture capture -> bulkCommits.readCapture(listAffected(writers, capture.idBounds(), commit), capture);
+      case Commit.Baseline baseline -> {
+        listAffected(writers, baseline.idBounds(), commit).forEach(writer -> BulkCommitReader.dropRange(writer, baseline.idBounds(), commit));
+        yield Map.of();
       }
-      collected.forEach(update -> update.addChanges(source, change.change().rows()));
-    }
+      case Commit.DocumentChanges _ -> readAmendments(writers, commit);
+      case Commit.Fence _, Commit.DefinitionChange _ -> Map.of();
+    };
   }
 
-  private static List<SliceWriter> listAffected(
-      List<SliceWriter> writers, IdRange ids, long commitNumber) {
+  private Map<SliceWriter, SliceUpdate> readAmendments(List<SliceWriter> writers, Commit commit) {
+    Map<SliceWriter, List<DocumentUpdate>> updates = new HashMap<>();
+    for (Commit.Amendment amendment : commit.amendments()) {
+      DocumentId id = amendment.documentId();
+      List<DocumentUpdate> collected = new ArrayList<>();
+      for (SliceWriter writer : writers) {
+        Slice slice = writer.getSlice();
+        if (slice.getRange().contains(id) && lacksCommit(slice, commit)) {
+          collected.add(documentUpdates.createUpdate(slice.getView(), id, commit, DocumentUpdate.Kind.of(amendment)));
+          updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(collected.getLast());
+        }
+      }
+      if (!collected.isEmpty() && !amendment.isChunked()) {
+        for (ShardChange change : amendment.changes()) {
+          collected.forEach(update -> documentUpdates.addChange(update, change));
+        }
+      }
+    }
+    return Maps.transformValues(updates, own -> new SliceUpdate.Documents(commit.position(), own));
+  }
+
+  private static List<SliceWriter> listAffected(List<SliceWriter> writers, IdRange ids, Commit commit) {
     return writers.stream()
-        .filter(
-            writer ->
-                writer.getSlice().getState().position().number() < commitNumber
-                    && IdRanges.overlap(writer.getSlice().getRange(), ids))
+        .filter(writer -> lacksCommit(writer.getSlice(), commit) && IdRanges.overlap(writer.getSlice().getRange(), ids))
         .toList();
+  }
+
+  private static boolean lacksCommit(Slice slice, Commit commit) {
+    return slice.getState().position().number() < commit.getNumber();
   }
 }

@@ -1,5 +1,8 @@
 package io.docfed.view.follow;
 
+import io.docfed.view.build.BuildSettings;
+import io.docfed.view.storage.SliceImports;
+import java.util.Collection;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -46,7 +49,7 @@ final class SliceWriter {
 
   private final Slice slice;
   private final MaterializedView view;
-  private final int maxRowCount;
+  private final BuildSettings settings;
 
   /** False if a source may hold items of a document from before its creation. */
   private final boolean creationListsAllRows;
@@ -61,13 +64,11 @@ final class SliceWriter {
   private final Map<DocumentId, Row> batchHeaders = new HashMap<>();
   private final List<SliceState.Gap> batchGaps = new ArrayList<>();
 
-  SliceWriter(Federation federation, Slice slice, int maxRowCount) {
-    this.slice = slice;
-    this.maxRowCount = maxRowCount;
+  SliceWriter(Federation federation, Slice slice, BuildSettings settings) { this.slice = slice;
+ this.settings = settings;
     view = slice.getView();
     creationListsAllRows =
-        ViewFingerprints.listInputSources(federation, view).stream()
-            .noneMatch(federation::mayHoldOrphanRows);
+        !ViewFingerprints.mayReadOrphanRows(federation, view);
     SliceState state = slice.getState();
     state.openGaps().keySet().forEach(id -> lastCommitsByGap.put(id, state.position().number()));
   }
@@ -77,27 +78,58 @@ final class SliceWriter {
   }
 
   /** Applies the slice's amendments above its position, and advances it to {@code end}. */
-  synchronized void applyUpdates(List<DocumentUpdate> updates, LogPosition end) {
+  synchronized void applyUpdates(List<SliceUpdate> updates, LogPosition end) {
     LogPosition position = slice.getState().position();
     if (end.number() <= position.number()) {
       return;
     }
-    Map<LogPosition, List<DocumentUpdate>> updatesByCommit =
-        updates.stream()
-            .collect(
-                Collectors.groupingBy(
-                    DocumentUpdate::getPosition, LinkedHashMap::new, Collectors.toList()));
-    for (List<DocumentUpdate> commitUpdates : updatesByCommit.values()) {
-      applyCommit(commitUpdates, position);
-      position = commitUpdates.getFirst().getPosition();
+    for (SliceUpdate update : updates) {
+      switch (update) {
+        case SliceUpdate.Documents documents -> applyCommit(documents.updates(), update.position(), position);
+        case SliceUpdate.Import imported -> applyImport(imported, position);
+      }
+      position = update.position();
     }
     flushBatch(end);
   }
 
+  /** Attaches the staged documents, and opens a gap for each other one. */
+  private void applyImport(SliceUpdate.Import imported, LogPosition previous) {
+    SliceImports.Staged staged = imported.staged();
+    IdList stagedIds = staged == null ? IdList.EMPTY : staged.ids();
+    IdList gapIds = staged == null ? imported.unstagedIds() : imported.unstagedIds().union(staged.omittedIds());
+    long number = imported.position().number();
+    List<SliceState.Gap> gaps = openGaps(gapIds, number);
+    // The store must lack the document of an open gap, which an earlier one with its id has left.
+    if (staged != null && !stagedIds.isEmpty() && lastCommitsByGap.keySet().stream().noneMatch(stagedIds::contains)) {
+      flushBatch(previous);
+      if (slice.tryAttachImport(staged, imported.position(), gaps)) {
+        return;
+      }
+    }
+    if (staged != null) {
+      slice.getImports().discardStaged(staged.importId());
+    }
+    checkState(stagedIds.size() <= settings.getMaxGapCount(), "the %s staged documents of commit %s cannot be attached", stagedIds.size(), number);
+    batchGaps.addAll(gaps);
+    batchGaps.addAll(openGaps(stagedIds, number));
+  }
+
+  /** Returns the new gaps. One that is open already now needs a fetch at that commit or later. */
+  private List<SliceState.Gap> openGaps(IdList ids, long number) {
+    List<SliceState.Gap> gaps = new ArrayList<>();
+    for (DocumentId id : ids) {
+      if (lastCommitsByGap.replace(id, number) == null) {
+        gaps.add(openGap(id, number));
+      }
+    }
+    return gaps;
+  }
+
   /** Applies the updates of one commit as one version, so that no search sees only some. */
-  private void applyCommit(List<DocumentUpdate> updates, LogPosition previous) {
-    LogPosition position = updates.getFirst().getPosition();
-    long number = position.number();
+  private void applyCommit(Collection<DocumentUpdate> updates, LogPosition position, LogPosition previous) {
+
+  long number = position.number();
     List<DocumentChange> changes = new ArrayList<>();
     List<SliceState.Gap> gaps = new ArrayList<>();
     List<DocumentId> deletedIds = new ArrayList<>();
@@ -116,7 +148,7 @@ final class SliceWriter {
         }
       } else if (header != null
           || (update.isCreation() && creationListsAllRows && update.mayEnterView())) {
-        changes.add(computeChange(update, header));
+        changes.add(computeChange(update, header, number));
       } else if (update.mayEnterView() || (update.isCreation() && !creationListsAllRows)) {
         gaps.add(openGap(id, number));
       }
@@ -134,13 +166,12 @@ final class SliceWriter {
     }
   }
 
-  private DocumentChange computeChange(DocumentUpdate update, @Nullable Row storedHeader) {
-    DocumentId id = update.getId();
+  private DocumentChange computeChange(DocumentUpdate update, @Nullable Row storedHeader, long number) { DocumentId id = update.getId();
     List<RowChange> changes = update.listChanges(storedHeader);
     batchHeaders.put(id, requireNonNull(changes.getLast().after()));
     if (update.mayStopMatchingFilter()) {
       evictionCandidates.remove(id);
-      evictionCandidates.put(id, update.getPosition().number());
+      evictionCandidates.put(id, number);
     }
     return new DocumentChange(id, changes);
   }
@@ -208,6 +239,7 @@ final class SliceWriter {
       }
     }
     slice.expireGaps();
+ slice.getImports().discardExpired();
   }
 
   private @Nullable Row readHeader(DocumentId id) {
@@ -226,7 +258,7 @@ final class SliceWriter {
 
   private List<RowChange> listDeletes(DocumentId id) {
     List<RowChange> deletes = new ArrayList<>();
-    RowBudget budget = new RowBudget(maxRowCount);
+    RowBudget budget = new RowBudget(settings.maxRowCount());
     for (FragmentView stored : view.source().views()) {
       for (List<Row> rows = readRows(id, stored, null);
           !rows.isEmpty();

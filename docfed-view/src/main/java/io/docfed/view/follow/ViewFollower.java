@@ -1,5 +1,6 @@
 package io.docfed.view.follow;
 
+import io.docfed.view.build.BuildSettings;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -46,12 +47,12 @@ public final class ViewFollower {
   /** The end of the last page that {@link #headerWrites} has received. */
   private @Nullable LogPosition trackedPosition;
 
-  /** Slices that would need more than {@code maxRowCount} rows on the heap are built again. */
-  public ViewFollower(Federation federation, CommitLog log, int maxRowCount, Deadline lifetime) {
+  
+  public ViewFollower(Federation federation, CommitLog log, BuildSettings settings, Deadline lifetime) {
     this.log = log;
     this.lifetime = lifetime;
     headerWrites = new HeaderWriteTracker(federation);
-    replay = new PageReplay(federation, log, maxRowCount);
+    replay = new PageReplay(federation, log, settings);
   }
 
   public HeaderWriteTracker getHeaderWrites() {

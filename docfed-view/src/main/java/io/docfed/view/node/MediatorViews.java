@@ -1,5 +1,6 @@
 package io.docfed.view.node;
 
+import io.docfed.mediator.load.ViewImport;
 import com.sun.management.OperatingSystemMXBean;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -42,6 +43,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   private final ViewHost host;
   private final List<MaterializedView> remoteViews;
   private final List<Peer> peers;
+ private final ViewImportClient importClient;
   private final Map<Peer, Optional<ViewHostStatus>> statuses = new ConcurrentHashMap<>();
   private final Map<String, List<ViewShard>> shardsByView = new ConcurrentHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
@@ -83,7 +85,8 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
             directory,
             settings.withMaxByteCount(maxByteCount),
             previous == null ? null : previous.host);
-    peers = topology.getNodes(Topology.Role.VIEW).stream().map(transport::connect).toList();
+    importClient = new ViewImportClient(federation, topology, transport, environment.log());
+ peers = topology.getNodes(Topology.Role.VIEW).stream().map(transport::connect).toList();
     for (MaterializedView view : localViews) {
       replicas.add(
           new Replica(
@@ -152,6 +155,11 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   @Override
   public HeaderWrites getHeaderWrites(IdRange range) {
     return host.getHeaderWrites(range);
+  }
+
+  @Override
+  public ViewImport.Factory getImportFactory() {
+    return importClient;
   }
 
   private void repeatPoll(Runnable poll) {

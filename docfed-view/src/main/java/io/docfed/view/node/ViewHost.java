@@ -1,5 +1,6 @@
 package io.docfed.view.node;
 
+import io.docfed.view.load.ImportStager;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -83,6 +84,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private final ViewFollower follower;
   private final GapFiller gapFiller;
   private final BuildScheduler scheduler;
+ private final ImportStager importStager;
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
   /** Starts with the first status that is ready. */
@@ -130,10 +132,10 @@ public final class ViewHost implements ViewReader, AutoCloseable {
 
     Federation federation = environment.federation();
     fingerprints = new ViewFingerprints(federation, environment.log());
-    follower = new ViewFollower(federation, environment.log(), settings.maxRowCount(), lifetime);
+    follower = new ViewFollower(federation, environment.log(), settings, lifetime);
     gapFiller = new GapFiller(environment, follower, settings.maxRowCount(), lifetime);
-    scheduler =
-        new BuildScheduler(
+    importStager = new ImportStager(views, settings);
+ scheduler = new BuildScheduler(
             environment,
             List.copyOf(views.values()),
             new SliceFactory(
@@ -238,6 +240,11 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   public void addRoutes(Routes routes) {
     routes.addBlocking(ViewHostStatus.METHOD, _ -> Codecs.encode(getStatus()::write));
     SliceTransfer.addRoutes(routes, views, scheduler);
+    importStager.addRoutes(routes);
+  }
+
+  ImportStager getImportStager() {
+    return importStager;
   }
 
   private void maintainViews() {
@@ -262,6 +269,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
       }
       if (nextExpiry.isExpired()) {
         follower.expireHistory();
+ importStager.expireSessions();
         nextExpiry = Deadline.after(METADATA_INTERVAL);
       }
       if (nextMeasurement.isExpired()) {
@@ -417,5 +425,6 @@ public final class ViewHost implements ViewReader, AutoCloseable {
       Uninterruptibles.joinUninterruptibly(threads.get(i));
     }
     scheduler.close();
+ importStager.close();
   }
 }

@@ -1,5 +1,6 @@
 package io.docfed.view.query;
 
+import io.docfed.mediator.load.ViewImport;
 import com.google.common.collect.Maps;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.read.QueryContext;
@@ -84,6 +85,11 @@ public final class ViewPlanner implements ViewAccess {
       }
     }
     return null;
+  }
+
+  @Override
+  public ViewImport beginImport(String importId, Deadline deadline) {
+    return directory.getImportFactory().beginImport(importId, deadline);
   }
 
   private @Nullable Row fetchHeader(

@@ -1,5 +1,10 @@
 package io.docfed.view.storage;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.docfed.model.subquery.Selection;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
@@ -56,8 +61,7 @@ import org.slf4j.LoggerFactory;
 public final class Slice implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Slice.class);
   private static final String IMPORT_ID = "build";
-  private static final String POSITION_KEY = "view-position";
-  private static final String GAP_PREFIX = "view-gap/";
+  
   private static final int SAMPLE_SIZE = 2048;
 
   private final MaterializedView view;
@@ -65,6 +69,7 @@ public final class Slice implements AutoCloseable {
   private final Executor deleter;
   private final Store store;
   private final VersionedStore versions;
+ private final SliceImports imports;
 
   /** The owner, plus each user of the store. The last one closes it. */
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -93,6 +98,7 @@ public final class Slice implements AutoCloseable {
       // A view that lacks an import is built again.
       store.deleteQuarantinedFiles();
       versions = new VersionedStore(view.source(), store, true);
+ imports = new SliceImports(this, store, versions);
     } catch (RuntimeException e) {
       store.close();
       throw e;
@@ -104,6 +110,7 @@ public final class Slice implements AutoCloseable {
     Slice slice = new Slice(view, directory, SliceDescriptor.load(directory), deleter);
     try {
       slice.readState();
+ slice.imports.deleteStoredImports();
       slice.loadSummary();
       slice.measureContent();
       return slice;
@@ -119,27 +126,16 @@ public final class Slice implements AutoCloseable {
         "the write of version %s to %s was interrupted",
         versions.getPartialCommit(),
         directory);
-    List<LogPosition> positions = new ArrayList<>();
-    store.scanJournal(
-        POSITION_KEY, (_, value) -> positions.add(LogPosition.read(new ByteReader(value))));
-    checkState(!positions.isEmpty(), "the store in %s has no log position", directory);
-    List<SliceState.Gap> gaps = new ArrayList<>();
-    List<String> keysWithoutId = new ArrayList<>();
-    store.scanJournal(
-        GAP_PREFIX,
-        (key, value) -> {
-          gaps.add(SliceState.Gap.read(new ByteReader(value)));
-          if (!key.equals(formatKey(gaps.getLast()))) {
-            keysWithoutId.add(key);
-          }
-        });
+    savedPosition = requireNonNull(SliceJournal.findPosition(store), "the store has no log position");
+    descriptor = descriptor.narrowRange(SliceJournal.readRange(store));
+    checkState(!getRange().isEmpty(), "the store in %s no longer covers the slice's range", directory);
+    Map<String, SliceState.Gap> gapsByKey = SliceJournal.readGapsByKey(store);
+    List<SliceState.Gap> gaps = gapsByKey.values().stream().sorted(Comparator.comparingLong(SliceState.Gap::end)).toList();
     // Before format 3, a gap's key had only its start.
+    Set<String> keysWithoutId = Sets.difference(gapsByKey.keySet(), Set.copyOf(Lists.transform(gaps, SliceJournal::formatGapKey)));
     if (!keysWithoutId.isEmpty()) {
-      versions.writeJournal(
-          new JournalUpdate(createUpdate(positions.getFirst(), gaps).puts(), keysWithoutId));
+      versions.writeJournal(SliceJournal.createUpdate(savedPosition, gaps, List.copyOf(keysWithoutId)));
     }
-    gaps.sort(Comparator.comparingLong(SliceState.Gap::end));
-    savedPosition = positions.getFirst();
     state = state.advance(savedPosition, versions.getPosition(), gaps);
   }
 
@@ -149,9 +145,9 @@ public final class Slice implements AutoCloseable {
     if (loaded == null) {
       loaded =
           SummaryScan.createSummary(view, this::readLatest, IdRange.ALL, versions.getPosition());
-      versions.writeJournal(new JournalUpdate(loaded.encodeRecords(), List.of()));
-    }
-    summary = loaded;
+      }
+ summary = loaded;
+ versions.writeJournal(createUpdate(state.position(), List.of(), List.of()));
   }
 
   public BulkLoad beginLoad() {
@@ -167,7 +163,7 @@ public final class Slice implements AutoCloseable {
     List<SliceState.Gap> gaps =
         gapIds.stream().map(id -> new SliceState.Gap(id, 0, SliceState.Gap.OPEN)).toList();
     versions.attachCopy(
-        SliceState.toVersion(position.number()), IMPORT_ID, createUpdate(position, gaps));
+        SliceState.toVersion(position.number()), IMPORT_ID, createUpdate(position, gaps, List.of()));
     publishState(position, gaps);
     loadSummary();
     descriptor = new SliceDescriptor(range, descriptor.fingerprint());
@@ -213,9 +209,12 @@ public final class Slice implements AutoCloseable {
     return statistics;
   }
 
-  SliceSummary getSummary(long version) {
-    SliceSummary current = summary;
-    return version >= current.getFirstVersion() ? current : SliceSummary.UNKNOWN;
+  SliceSummary getSummary() {
+    return summary;
+  }
+
+  public SliceImports getImports() {
+    return imports;
   }
 
   public long getByteCount() {
@@ -253,7 +252,7 @@ public final class Slice implements AutoCloseable {
       return;
     }
     if (changes.isEmpty()) {
-      versions.writeJournal(createUpdate(position, gaps));
+      versions.writeJournal(createUpdate(position, gaps, List.of()));
     } else {
       versions.applyBatch(
           changes, summarizeChanges(Iterables.concat(changes.values()), position, gaps));
@@ -268,6 +267,41 @@ public final class Slice implements AutoCloseable {
     publishState(position, gaps);
   }
 
+  /** Shows the staged documents from the position on. Returns false if they have been discarded. */
+  public boolean tryAttachImport(SliceImports.Staged staged, LogPosition position, List<SliceState.Gap> gaps) {
+    if (!imports.tryClaim(staged)) {
+      return false;
+    }
+    versions.attachImport(
+        SliceState.toVersion(position.number()),
+        staged.importId(),
+        createUpdate(position, gaps, List.of(SliceJournal.formatImportKey(staged.importId()))));
+    publishState(position, gaps);
+    return true;
+  }
+
+  /**
+   * Stops answering for {@code ids}, which are then built again. The slice keeps the larger of the
+   * ranges beside them if that has most of its documents, and is otherwise discarded. The position
+   * may advance only afterwards.
+   */
+  public void dropRange(IdRange ids, String reason) {
+    long documentCount = countDocuments(getRange());
+    for (IdRange retained : IdRanges.subtract(getRange(), List.of(ids))) {
+      if (2 * countDocuments(retained) > documentCount) {
+        LOG.info("Narrowing {} to {}: {}", this, retained, reason);
+        versions.writeJournal(SliceJournal.createRangeUpdate(retained));
+        descriptor = descriptor.narrowRange(retained);
+        return;
+      }
+    }
+    discard(reason);
+  }
+
+  private long countDocuments(IdRange range) {
+    return readLatest(new Subquery.Count(Selection.of().withRange(range)));
+  }
+
   /** Deletes what only the snapshots below {@code horizon} need. May overlap another write. */
   public void expireVersions(long horizon) {
     versions.expire(SliceState.toVersion(horizon));
@@ -280,10 +314,10 @@ public final class Slice implements AutoCloseable {
         old.closedGaps().stream()
             .collect(Collectors.partitioningBy(gap -> gap.end() <= getOldestVersion()));
     List<String> expiredKeys =
-        gapsByExpiry.getOrDefault(true, List.of()).stream().map(Slice::formatKey).toList();
+        gapsByExpiry.getOrDefault(true, List.of()).stream().map(SliceJournal::formatGapKey).toList();
     if (!expiredKeys.isEmpty() || !savedPosition.equals(old.position())) {
       versions.writeJournal(
-          new JournalUpdate(createUpdate(old.position(), List.of()).puts(), expiredKeys));
+          createUpdate(old.position(), List.of(), expiredKeys));
       savedPosition = old.position();
       state =
           new SliceState(
@@ -387,33 +421,24 @@ public final class Slice implements AutoCloseable {
     state = state.advance(position, versions.getPosition(), gaps);
   }
 
-  /** Adds the new headers to the summary, and returns the journal records of the write. */
-  private JournalUpdate summarizeChanges(
-      Iterable<DocumentChange> changes, LogPosition position, List<SliceState.Gap> gaps) {
-    JournalUpdate update = createUpdate(position, gaps);
+/** Adds the new headers to the summary, and returns the journal records of the write. */
+  private JournalUpdate summarizeChanges(Iterable<DocumentChange> changes, LogPosition position, List<SliceState.Gap> gaps) {
+    SliceSummary.Addition headers = summary.beginAddition();
     for (DocumentChange change : changes) {
       for (RowChange row : change.rows()) {
         Row after = row.after();
         if (row.fragmentIndex() == Schema.HEADER_INDEX && after != null) {
-          summary.addHeader(after, update.puts());
+          headers.addHeader(after);
         }
       }
     }
+    headers.commit();
+    return createUpdate(position, gaps, List.of());
+  }
+
+  private JournalUpdate createUpdate(LogPosition position, List<SliceState.Gap> gaps, List<String> deletes) {
+    JournalUpdate update = SliceJournal.createUpdate(position, gaps, deletes);
+    summary.drainChangedRecords(update.puts());
     return update;
-  }
-
-  private static JournalUpdate createUpdate(LogPosition position, List<SliceState.Gap> gaps) {
-    Map<String, byte[]> puts = new HashMap<>();
-    puts.put(POSITION_KEY, Codecs.encode(position::write));
-    gaps.forEach(gap -> puts.put(formatKey(gap), Codecs.encode(gap::write)));
-    return new JournalUpdate(puts, List.of());
-  }
-
-  /** The gaps of one commit have the same start. */
-  private static String formatKey(SliceState.Gap gap) {
-    return GAP_PREFIX
-        + gap.start()
-        + "/"
-        + HexFormat.of().formatHex(Codecs.encode(gap.id()::write));
   }
 }

@@ -18,6 +18,10 @@ public record SliceDescriptor(IdRange range, long fingerprint) {
   private static final String FILE_NAME = "slice";
   private static final int FORMAT_VERSION = 1;
 
+  SliceDescriptor narrowRange(IdRange limit) {
+    return new SliceDescriptor(range.intersect(limit), fingerprint);
+  }
+
   public void write(ByteWriter output) {
     range.write(output);
     output.writeSignedVarLong(fingerprint);

@@ -27,7 +27,8 @@ record SliceReader(Slice slice, IdRange range, long version) implements PinnedSl
 
   @Override
   public SliceSummary getSummary() {
-    return slice.getSummary(version);
+    SliceSummary summary = slice.getSummary();
+ return version >= summary.getFirstVersion() ? summary : SliceSummary.UNKNOWN;
   }
 
   @Override

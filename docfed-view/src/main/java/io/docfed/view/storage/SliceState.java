@@ -1,5 +1,6 @@
 package io.docfed.view.storage;
 
+import io.docfed.model.catalog.MaterializedView;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  */
 public record SliceState(
     LogPosition position, long version, Map<DocumentId, Gap> openGaps, List<Gap> closedGaps) {
-  private static final int VERSIONS_PER_COMMIT = 1024;
+  private static final int VERSIONS_PER_COMMIT = MaterializedView.POSITIONS_PER_COMMIT;
 
   /** A document that the store lacks in the versions from start, inclusive, to end, exclusive. */
   public record Gap(DocumentId id, long start, long end) {

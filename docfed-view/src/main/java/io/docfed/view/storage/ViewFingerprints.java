@@ -63,11 +63,16 @@ public final class ViewFingerprints {
         .toList();
   }
 
+  /** Returns whether a source of the view may hold items of a document from before its creation. */
+  public static boolean mayReadOrphanRows(Federation federation, MaterializedView view) {
+    return listInputSources(federation, view).stream().anyMatch(federation::mayHoldOrphanRows);
+  }
+
   private Entry computeEntry(Map<String, byte[]> metadata) {
     Map<String, Long> fingerprints = new HashMap<>();
     for (MaterializedView view : federation.getMaterializedViews()) {
       List<String> parts = new ArrayList<>(List.of(view.describeContent()));
-      if (listInputSources(federation, view).stream().anyMatch(federation::mayHoldOrphanRows)) {
+      if (mayReadOrphanRows(federation, view)) {
         parts.add(ORPHAN_ROWS_REVISION);
       }
       listInputSources(federation, view).stream()

@@ -1,5 +1,6 @@
 package io.docfed.view.summary;
 
+import org.jspecify.annotations.Nullable;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
@@ -102,6 +103,16 @@ public final class HeaderBounds {
       widened[index + 1] = Math.max(limits[index + 1], other.limits[index + 1]);
     }
     return new HeaderBounds(widened);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof HeaderBounds bounds && Arrays.equals(limits, bounds.limits);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(limits);
   }
 
   public void write(ByteWriter output) {

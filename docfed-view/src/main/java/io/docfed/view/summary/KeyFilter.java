@@ -1,11 +1,13 @@
 package io.docfed.view.summary;
 
+import java.util.BitSet;
+import java.util.function.BiConsumer;
 import io.docfed.model.schema.Field;
 import java.nio.ByteBuffer;
 
 /**
  * A Bloom filter of one field's values. Each value sets one bit in each word of one 64-byte block,
- * so a test reads one cache line. One thread adds values, and publishes them by a volatile write.
+ * so a test reads one cache line. One thread at a time adds values, and publishes them by a volatile write.
  */
 final class KeyFilter {
   /** 0.4% of absent values then pass. */
@@ -19,6 +21,7 @@ final class KeyFilter {
 
   private final Field field;
   private final long[] words;
+ private final BitSet changedPages = new BitSet();
 
   KeyFilter(Field field, int pageCount) {
     this.field = field;
@@ -37,10 +40,10 @@ final class KeyFilter {
     return words.length / WORDS_PER_PAGE;
   }
 
-  /** Returns the index of the page that changed, or -1 if none did. */
-  int addValue(Object storedValue) {
-    long hash = computeHash(storedValue);
-    int start = getBlockStart(hash);
+  /** Adds the result of {@link #computeHash}. */
+  void addHash(long hash) {
+
+  int start = getBlockStart(hash);
     long bitIndexes = mixBits(hash);
     long addedBits = 0;
     for (int index = start; index < start + WORDS_PER_BLOCK; index++) {
@@ -48,7 +51,9 @@ final class KeyFilter {
       words[index] |= 1L << bitIndexes;
       bitIndexes >>>= BIT_INDEX_BITS;
     }
-    return addedBits == 0 ? -1 : start / WORDS_PER_PAGE;
+    if (addedBits != 0) {
+ changedPages.set(start / WORDS_PER_PAGE);
+ }
   }
 
   boolean mayContain(Object storedValue) {
@@ -64,7 +69,17 @@ final class KeyFilter {
     return true;
   }
 
-  byte[] encodePage(int pageIndex) {
+  /** Passes on the index and content of each page that has changed since the last call. */
+  void drainChangedPages(BiConsumer<Integer, byte[]> consumer) {
+    changedPages.stream().forEach(pageIndex -> consumer.accept(pageIndex, encodePage(pageIndex)));
+    changedPages.clear();
+  }
+
+  void markAllPagesChanged() {
+    changedPages.set(0, getPageCount());
+  }
+
+  private byte[] encodePage(int pageIndex) {
     ByteBuffer page = ByteBuffer.allocate(WORDS_PER_PAGE * Long.BYTES);
     page.asLongBuffer().put(words, pageIndex * WORDS_PER_PAGE, WORDS_PER_PAGE);
     return page.array();
@@ -82,7 +97,7 @@ final class KeyFilter {
    * Part of the stored format. The language specifies a string's hash code, and the string caches
    * it, so a search hashes each value once for all slices.
    */
-  private static long computeHash(Object storedValue) {
+  static long computeHash(Object storedValue) {
     return mixBits(storedValue instanceof Long number ? number : ((String) storedValue).hashCode());
   }
 

@@ -1,5 +1,7 @@
 package io.docfed.view.summary;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.docfed.model.io.ByteReader;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * bounds of numbers, and a Bloom filter for each nearly unique field. It only grows. Its records in
  * the store's journal are written atomically with the headers that they describe.
  *
- * <p>One thread at a time adds headers, before it publishes their version. Reads take no lock.
+ * <p>Thread-safe. Headers are added before their version is published. Reads take no lock.
  */
 public final class SliceSummary {
   /** Excludes nothing. */
@@ -30,9 +32,13 @@ public final class SliceSummary {
   private static final String ROOT_KEY = "view-summary";
   private static final String PAGE_PREFIX = "view-filter/";
 
-  private final long firstVersion;
+  /** A long addition releases the lock this often, for the follower. */
+ private static final int HASHES_PER_LOCK = 4096;
+
+ private final long firstVersion;
   private final List<KeyFilter> filters;
   private volatile HeaderBounds bounds;
+ private boolean hasChangedBounds;
 
   SliceSummary(long firstVersion, HeaderBounds bounds, List<KeyFilter> filters) {
     this.firstVersion = firstVersion;
@@ -98,33 +104,62 @@ public final class SliceSummary {
     return filter;
   }
 
-  /** Adds a stored header, and puts the journal records that have changed. */
-  @SuppressWarnings("ReferenceEquality") // Unchanged bounds are the same instance.
-  public void addHeader(Row header, Map<String, byte[]> journalPuts) {
-    HeaderBounds widened = bounds.addHeader(header);
-    if (widened != bounds) {
-      bounds = widened;
-      journalPuts.put(ROOT_KEY, encodeRoot());
+  /** Collects stored headers, which {@link #commit} adds to the summary. For one thread. */
+  public final class Addition {
+    private final List<LongArrayList> hashesByFilter = filters.stream().map(_ -> new LongArrayList()).toList();
+    private HeaderBounds addedBounds = bounds;
+
+    public void addHeader(Row header) {
+      addedBounds = addedBounds.addHeader(header);
+      for (int index = 0; index < filters.size(); index++) {
+        Object value = header.get(filters.get(index).getField());
+        if (value != null) {
+          hashesByFilter.get(index).add(KeyFilter.computeHash(value));
+        }
+      }
     }
-    for (KeyFilter filter : filters) {
-      Object value = header.get(filter.getField());
-      int pageIndex = value == null ? -1 : filter.addValue(value);
-      if (pageIndex >= 0) {
-        journalPuts.put(formatPagePrefix(filter) + pageIndex, filter.encodePage(pageIndex));
+
+    public void commit() {
+      addBounds(addedBounds);
+      for (int index = 0; index < filters.size(); index++) {
+        LongArrayList hashes = hashesByFilter.get(index);
+        for (int start = 0; start < hashes.size(); start += HASHES_PER_LOCK) {
+          addHashes(filters.get(index), hashes.subList(start, Math.min(hashes.size(), start + HASHES_PER_LOCK)));
+        }
       }
     }
   }
 
-  /** Returns all journal records of this summary. */
-  public Map<String, byte[]> encodeRecords() {
-    Map<String, byte[]> records = new HashMap<>();
-    records.put(ROOT_KEY, encodeRoot());
-    for (KeyFilter filter : filters) {
-      for (int pageIndex = 0; pageIndex < filter.getPageCount(); pageIndex++) {
-        records.put(formatPagePrefix(filter) + pageIndex, filter.encodePage(pageIndex));
-      }
+  public Addition beginAddition() {
+    return new Addition();
+  }
+
+  private synchronized void addBounds(HeaderBounds added) {
+    HeaderBounds widened = bounds.span(added);
+    if (!widened.equals(bounds)) {
+      bounds = widened;
+      hasChangedBounds = true;
     }
-    return records;
+  }
+
+  private synchronized void addHashes(KeyFilter filter, LongList hashes) {
+    hashes.forEach(filter::addHash);
+  }
+
+  synchronized void markAllChanged() {
+    hasChangedBounds = true;
+    filters.forEach(KeyFilter::markAllPagesChanged);
+  }
+
+  /** Puts the records that have changed. The caller writes them before the next such call. */
+  public synchronized void drainChangedRecords(Map<String, byte[]> journalPuts) {
+    if (hasChangedBounds) {
+      journalPuts.put(ROOT_KEY, encodeRoot());
+      hasChangedBounds = false;
+    }
+    for (KeyFilter filter : filters) {
+      filter.drainChangedPages((pageIndex, page) -> journalPuts.put(formatPagePrefix(filter) + pageIndex, page));
+    }
   }
 
   /** Returns the summary in the store's journal, or null if an earlier release built the slice. */

@@ -63,12 +63,14 @@ public final class SummaryScan {
         for (KeyFilter filter : filters) {
           Object value = row.get(filter.getField());
           if (value != null) {
-            var _ = filter.addValue(value);
+            filter.addHash(KeyFilter.computeHash(value));
           }
         }
       }
     }
-    return new SliceSummary(version, bounds, filters);
+    SliceSummary summary = new SliceSummary(version, bounds, filters);
+ summary.markAllChanged();
+ return summary;
   }
 
   private List<KeyFilter> createFilters(List<Field> storedFields) {

@@ -138,9 +138,14 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
     return log.readSnapshot(NO_DEADLINE);
   }
 
-  synchronized void importDocuments(List<Document> documents) {
-    String importId = UUID.randomUUID().toString();
-    Map<String, byte[]> manifests = new HashMap<>();
+  /** Imports without a list of ids. */
+  void importDocuments(List<Document> documents) {
+    importDocuments(UUID.randomUUID().toString(), documents);
+  }
+
+  synchronized void importDocuments(String importId, List<Document> documents) {
+
+  Map<String, byte[]> manifests = new HashMap<>();
     federation.getShards().forEach(shard -> manifests.put(shard.getName(), new byte[0]));
     IdRange bounds = IdList.copyOf(Lists.transform(documents, Document::id)).getRange();
     long number =

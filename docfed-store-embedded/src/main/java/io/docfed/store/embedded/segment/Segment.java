@@ -36,10 +36,17 @@ public final class Segment {
   private final IdRange idRange;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  private Segment(
-      Path path,
-      Schema schema,
-      long importPosition,
+  /**
+   * Where an imported segment was attached.
+   *
+   * @param position is added to each document's import position
+   * @param version replaces a {@code _version} of 0
+   */
+  public record Attachment(long position, long version) {
+    public static final Attachment NONE = new Attachment(0, 0);
+  }
+
+  private Segment(Path path, Schema schema, Attachment attachment,
       ReadValidator validator,
       Arena arena,
       MemorySegment file,
@@ -48,7 +55,7 @@ public final class Segment {
     this.path = path;
     this.validator = validator;
     this.arena = arena;
-    this.importPosition = importPosition;
+    importPosition = attachment.position();
     byteSize = file.byteSize();
     SegmentFile.Footer footer = SegmentFile.readFooter(path, file);
     residentChunks =
@@ -65,9 +72,7 @@ public final class Segment {
     data =
         SegmentData.allocate(
             schema,
-            layout,
-            importPosition,
-            new SectionAllocator(new Memory(file, checksums, null)));
+            layout, attachment, new SectionAllocator(new Memory(file, checksums, null)));
     idRange =
         validator.runRead(
             () -> IdRange.closed(data.ids().get(0), data.ids().get(layout.documentCount() - 1)));
@@ -76,11 +81,9 @@ public final class Segment {
   /**
    * Returns the segment with one reference.
    *
-   * @param importPosition where an imported segment was attached, else 0
    * @param validator must run every read of the segment
    */
-  public static Segment open(Path path, Schema schema, long importPosition, ReadValidator validator)
-      throws IOException {
+  public static Segment open(Path path, Schema schema, Attachment attachment, ReadValidator validator) throws IOException {
     Arena arena = Arena.ofShared();
     try (FileChannel channel = FileChannel.open(path)) {
       MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
@@ -92,7 +95,7 @@ public final class Segment {
         MemoryAdvice.adviseRandom(secondMapping);
       }
       Segment segment =
-          new Segment(path, schema, importPosition, validator, arena, file, secondMapping);
+          new Segment(path, schema, attachment, validator, arena, file, secondMapping);
       SegmentLoader.scheduleLoad(segment);
       return segment;
     } catch (IOException | RuntimeException e) {

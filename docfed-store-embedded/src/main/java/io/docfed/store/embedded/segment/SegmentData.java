@@ -13,13 +13,9 @@ record SegmentData(
     IdIndex ids,
     PackedArray importPositions,
     @Nullable Table[] tables) {
-  /**
-   * @param importPosition is added to each document's import position, and replaces a {@code
-   *     _version} of 0
-   */
-  static SegmentData allocate(
-      Schema schema, SegmentLayout layout, long importPosition, SectionAllocator sections) {
-    int count = layout.documentCount();
+  static SegmentData allocate(Schema schema, SegmentLayout layout, Segment.Attachment attachment, SectionAllocator sections) {
+
+  int count = layout.documentCount();
     IdIndex ids =
         layout.textIds() == null
             ? new IdIndex.Numeric(count, layout.numericIds(), sections)
@@ -27,8 +23,8 @@ record SegmentData(
     PackedArray importPositions =
         sections.allocateArray(
             count,
-            layout.importPositions().min() + importPosition,
-            layout.importPositions().max() + importPosition);
+            layout.importPositions().min() + attachment.position(),
+            layout.importPositions().max() + attachment.position());
     @Nullable Table[] tables = new Table[schema.fragmentIndexCount()];
     for (SegmentLayout.TableLayout table : layout.tables()) {
       Fragment fragment = schema.findFragment(table.fragmentIndex());
@@ -38,7 +34,7 @@ record SegmentData(
           schema.name(),
           table.fragmentIndex());
       // The sections of a dropped collection still determine the offsets of the later ones.
-      Table allocated = new Table(fragment, table, count, importPosition, sections);
+      Table allocated = new Table(fragment, table, count, attachment.version(), sections);
       tables[table.fragmentIndex()] = fragment == null ? null : allocated;
     }
     return new SegmentData(

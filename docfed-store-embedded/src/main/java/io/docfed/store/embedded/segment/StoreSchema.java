@@ -17,6 +17,13 @@ public record StoreSchema(Schema schema, Source source) {
     return source.views();
   }
 
+  /** Returns the {@code _version} of the documents that an import attaches at the position. */
+  public long toCommitNumber(long position) {
+    return source.store().options().get(StoreConfig.PositionsPerCommit.KEY) instanceof StoreConfig.PositionsPerCommit(int count)
+        ? position / count
+        : position;
+  }
+
   public int getFragmentCount() {
     return schema.fragmentIndexCount();
   }

@@ -46,13 +46,13 @@ public final class Table {
 
   /**
    * @param fragment null for a dropped collection
-   * @param importPosition becomes the header's {@code _version} if that is 0 in every row
+   * @param importVersion becomes the header's {@code _version} if that is 0 in every row
    */
   Table(
       @Nullable Fragment fragment,
       SegmentLayout.TableLayout layout,
       int documentCount,
-      long importPosition,
+      long importVersion,
       SectionAllocator sections) {
     isHeader = layout.fragmentIndex() == Schema.HEADER_INDEX;
     int rowWidth =
@@ -74,7 +74,7 @@ public final class Table {
     Arrays.fill(columns, DictionaryColumn.createAllNull(sections.getMemory()));
     RowAllocator rows = new RowAllocator(sections, rowCount, measured.getByteCount());
     rowSection = rows.getSection();
-    ordinalDeltas = allocateRow(fragment, layout, importPosition, rows, sections, columns);
+    ordinalDeltas = allocateRow(fragment, layout, importVersion, rows, sections, columns);
 
     indexesStart = sections.getByteCount();
     for (List<SegmentLayout.IndexPart> parts : layout.indexes()) {
@@ -102,7 +102,7 @@ public final class Table {
   private static BitField allocateRow(
       @Nullable Fragment fragment,
       SegmentLayout.TableLayout layout,
-      long importPosition,
+      long importVersion,
       RowAllocator rows,
       SectionAllocator sections,
       StoredColumn[] columns) {
@@ -119,7 +119,7 @@ public final class Table {
                 new NumberColumn(
                     field,
                     numbers,
-                    field.equals(Schema.VERSION_FIELD) ? importPosition : 0,
+                    field.equals(Schema.VERSION_FIELD) ? importVersion : 0,
                     layout.rowCount(),
                     rows,
                     sections);

@@ -59,7 +59,7 @@ class DerivedIndexTest {
   void readsFewMorePostingsThanMatches(boolean isReindexed) throws IOException {
     ReadValidator validator = new ReadValidator(directory);
     Segment segment =
-        Segment.open(writeSegment(createStoreSchema(!isReindexed)), schema, 0, validator);
+        Segment.open(writeSegment(createStoreSchema(!isReindexed)), schema, Segment.Attachment.NONE, validator);
     if (isReindexed) {
       SegmentReindexer reindexer = new SegmentReindexer(createStoreSchema(true), segment);
       assertThat(reindexer.isApplicable()).isTrue();
@@ -70,7 +70,7 @@ class DerivedIndexTest {
             return copy;
           });
       segment.release();
-      segment = Segment.open(copy, schema, 0, validator);
+      segment = Segment.open(copy, schema, Segment.Attachment.NONE, validator);
     }
     Table table = Objects.requireNonNull(segment.findTable(Schema.HEADER_INDEX));
     FieldFilter open = FieldFilter.In.of(state, "state-0");
@@ -101,7 +101,7 @@ class DerivedIndexTest {
             Map.of(StoreConfig.DERIVE_INDEXES, false));
     ReadValidator validator = new ReadValidator(directory);
     Segment segment =
-        Segment.open(writeSegment(createStoreSchema(true, config)), schema, 0, validator);
+        Segment.open(writeSegment(createStoreSchema(true, config)), schema, Segment.Attachment.NONE, validator);
     Table table = Objects.requireNonNull(segment.findTable(Schema.HEADER_INDEX));
 
     // The zone map serves issued, which follows the identity.

@@ -33,7 +33,7 @@ class ReleasedFormatTest {
   void readsEveryRowAndUsesTheStoredIndexes() throws Exception {
     Path file = getSegmentPath();
     ReadValidator validator = new ReadValidator(file);
-    Segment segment = Segment.open(file, SCHEMA, 0, validator);
+    Segment segment = Segment.open(file, SCHEMA, Segment.Attachment.NONE, validator);
     validator.runRead(
         () -> {
           checkRows(segment);

@@ -159,7 +159,7 @@ class ResidentChunksTest {
         Files.write(
             directory.resolve(segments.size() + ".segment"),
             Files.readAllBytes(ReleasedFormatTest.getSegmentPath()));
-    segments.add(Segment.open(file, ReleasedFormatTest.SCHEMA, 0, validator));
+    segments.add(Segment.open(file, ReleasedFormatTest.SCHEMA, Segment.Attachment.NONE, validator));
     return segments.getLast();
   }
 
