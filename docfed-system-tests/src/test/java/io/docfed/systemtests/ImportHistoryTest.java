@@ -115,14 +115,10 @@ class ImportHistoryTest {
     } finally {
       Commands.sendSignal(viewPid, "CONT");
     }
-    List<String> names = List.of("view-2", "mediator-2");
-    cluster.killNodes(names);
+    cluster.killNodes(List.of("view-2", "mediator-2"));
     waitForTraffic();
     cluster.killNodes(List.of("treasury"));
-    cluster.startNode("treasury");
-    for (String name : names) {
-      cluster.startNode(name);
-    }
+    cluster.runUp("--no-warm-up").requireSuccess();
     waitForTraffic();
   }
 

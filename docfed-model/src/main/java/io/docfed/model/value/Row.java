@@ -43,6 +43,11 @@ public final class Row {
     return field.index() < values.length;
   }
 
+  /** Returns the index after that of the last field that the row has. */
+  public int size() {
+    return values.length;
+  }
+
   public long getLong(Field field) {
     return (Long) Objects.requireNonNull(get(field), field.name());
   }

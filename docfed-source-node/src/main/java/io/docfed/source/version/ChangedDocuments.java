@@ -1,5 +1,6 @@
 package io.docfed.source.version;
 
+import java.util.function.Consumer;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.change.RowChange;
@@ -32,7 +33,7 @@ final class ChangedDocuments {
   private final @Nullable IdList ids;
   private final Map<DocumentId, List<Revision>> revisionsById = new HashMap<>();
   private final PendingChanges pending;
-  private @Nullable Revision lastSeen;
+  private long lastSeenSequenceNumber;
   private boolean hasRefreshed;
 
   ChangedDocuments(
@@ -62,26 +63,31 @@ final class ChangedDocuments {
     // The write of a pending change can overlap the read too.
     long minPosition = Math.min(snapshot, pending.minPosition());
     Revision newest = history.getNewest();
-    if (newest == null || newest == lastSeen || newest.position <= minPosition) {
+    if (newest == null || !isUnseen(newest, minPosition)) {
       return IdList.EMPTY;
     }
     List<Revision> added = new ArrayList<>();
-    for (Revision revision = newest;
-        revision != null && revision != lastSeen && revision.position > minPosition;
-        revision = revision.previous) {
-      if (revision.group != null) {
-        revision.group.forEachMember(revision, range, ids, added::add);
-      } else if (range.contains(revision.id) && (ids == null || ids.contains(revision.id))) {
-        added.add(revision);
-      }
+    Consumer<Revision> collector =
+        member -> {
+          if (isUnseen(member, minPosition)) {
+            added.add(member);
+          }
+        };
+    for (Revision revision = newest; revision != null && isUnseen(revision, minPosition); revision = revision.previous) {
+      revision.forEachMember(range, ids, collector);
     }
-    lastSeen = newest;
-    IdList.Builder addedIds = new IdList.Builder(added.size());
+    lastSeenSequenceNumber = newest.sequenceNumber;
+
+  IdList.Builder addedIds = new IdList.Builder(added.size());
     for (Revision revision : added.reversed()) {
       revisionsById.computeIfAbsent(revision.id, _ -> new ArrayList<>(2)).add(revision);
       addedIds.add(revision.id);
     }
     return addedIds.build();
+  }
+
+  private boolean isUnseen(Revision revision, long minPosition) {
+    return revision.sequenceNumber > lastSeenSequenceNumber && revision.position > minPosition;
   }
 
   /** Returns the document's revisions after the snapshot, oldest first. */
@@ -111,11 +117,12 @@ final class ChangedDocuments {
   IdList findAffected(
       List<Atom> atoms, @Nullable Field orderField, @Nullable HeaderPrefilter prefilter) {
     IdList.Builder affected = new IdList.Builder(0);
+ int searchMask = prefilter == null ? ChangeMask.ofSearch(atoms, orderField) : ChangeMask.ANY_CHANGE;
     for (DocumentId id : Sets.union(revisionsById.keySet(), pending.changesById().keySet())) {
       if (getPendingChanges(id).stream()
               .anyMatch(change -> affects(change, atoms, orderField, prefilter))
           || revisionsById.getOrDefault(id, List.of()).stream()
-              .anyMatch(revision -> affects(revision, atoms, orderField, prefilter))) {
+              .anyMatch(revision -> affects(revision, searchMask, atoms, orderField, prefilter))) {
         affected.add(id);
       }
     }
@@ -123,13 +130,12 @@ final class ChangedDocuments {
   }
 
   private boolean affects(
-      Revision revision,
-      List<Atom> atoms,
+      Revision revision, int searchMask, List<Atom> atoms,
       @Nullable Field orderField,
       @Nullable HeaderPrefilter prefilter) {
     return !revision.written
         || revision.importPosition > snapshot
-        || affects(readRows(revision), atoms, orderField, prefilter);
+        || ((revision.changeMask & searchMask) != 0 && affects(readRows(revision), atoms, orderField, prefilter));
   }
 
   private static boolean affects(

@@ -1,5 +1,6 @@
 package io.docfed.source.version;
 
+import io.docfed.model.id.IdRange;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -26,43 +27,54 @@ import org.jspecify.annotations.Nullable;
 /**
  * The revisions after the oldest readable snapshot. One thread writes, and readers take no lock.
  *
- * <p>A durable history is in the store's journal, and keeps the rows of only its newest revisions
- * in memory.
+ * <p>A durable history is in the store's journal, and keeps only its newest records in memory. Older revisions are packed into {@link RevisionBlock}s.
  */
 final class History {
   private static final String REVISION_PREFIX = "revision/";
   private static final String STATE_KEY = "history";
 
-  /** Decoded rows take about six times their encoded size, and get a tenth of the heap. */
   private static final HeapBudget RESIDENT_BUDGET =
-      new HeapBudget(Runtime.getRuntime().maxMemory() / 60);
+      new HeapBudget(Math.min(Runtime.getRuntime().maxMemory() / 40, 32 << 20));
+
+  /** The heap size of a revision beside its record. */
+  private static final int REVISION_BYTES = 128;
 
   private static final int MAX_EXPIRED_PER_WRITE = 4096;
 
   private final StoreWriter store;
   private final boolean durable;
-  private final Deque<Revision> revisions = new ArrayDeque<>();
+  /** Oldest first. They precede the resident ones, and have no records on the heap. */
+  private final Deque<Revision> evictedRevisions = new ArrayDeque<>();
+
   private final Deque<Revision> residentRevisions = new ArrayDeque<>();
   private final TreeSet<Long> importPositions = new TreeSet<>();
-  private final HeapBudget.Account residentAccount = RESIDENT_BUDGET.openAccount();
-  private long residentBytes;
+  private final HeapBudget.Account residentAccount;
+ private long residentBytes;
+ private long lastSequenceNumber;
   private volatile @Nullable Revision newest;
   private volatile long oldestSnapshot;
   private final AtomicInteger revisionCount = new AtomicInteger();
 
   History(StoreWriter store, boolean durable) {
+    this(store, durable, RESIDENT_BUDGET);
+  }
+
+  History(StoreWriter store, boolean durable, HeapBudget residentBudget) {
+    residentAccount = residentBudget.openAccount();
     this.store = store;
     this.durable = durable;
     if (durable) {
       store.scanJournal(STATE_KEY, (_, value) -> readState(new ByteReader(value)));
       List<Revision> run = new ArrayList<>();
-      store.scanJournal(REVISION_PREFIX, (_, value) -> loadRevision(decodeRevision(value), run));
+      store.scanJournal(REVISION_PREFIX, (_, value) -> loadRevision(value, run));
       publishRun(run);
     }
   }
 
   /** Collects in run the consecutive revisions that form a {@link RevisionGroup}. */
-  private void loadRevision(Revision revision, List<Revision> run) {
+  private void loadRevision(byte[] encoded, List<Revision> run) {
+ Revision revision = decodeRevision(encoded);
+ revision.encoded = revision.imageKey == null ? encoded : null;
     if (!run.isEmpty() && !(canGroup(run.getLast(), 0, null) && canExtendRun(run, revision))) {
       publishRun(run);
     }
@@ -93,6 +105,7 @@ final class History {
                   first.importPosition,
                   new RevisionGroup(ids, first.partIndex, null));
       loaded.written = true;
+ loaded.change = null;
       publish(loaded);
       evictRows();
       run.clear();
@@ -136,15 +149,16 @@ final class History {
       long importPosition,
       DocumentChange change,
       Map<String, byte[]> journalPuts) {
-    int encodedSize = 0;
+    Revision revision = new Revision(position, partIndex, importPosition, change);
     if (durable) {
-      ByteWriter output = encodeRevision(position, partIndex, importPosition, change);
-      encodedSize = output.size();
-      journalPuts.put(formatKey(position, partIndex), output.toByteArray());
+      byte[] encoded = encodeRevision(position, partIndex, importPosition, change).toByteArray();
+      journalPuts.put(formatKey(position, partIndex), encoded);
+      revision.encoded = encoded;
+      revision.change = null;
+      evictRows();
     }
-    evictRows();
-    Revision revision = new Revision(position, partIndex, importPosition, change, encodedSize);
-    publish(revision);
+
+  publish(revision);
     return revision;
   }
 
@@ -199,18 +213,13 @@ final class History {
   /** Deletes some revisions up to {@code horizon}, and returns false if there were none. */
   boolean expire(long horizon, Map<String, byte[]> journalPuts, List<String> journalDeletes) {
     int expiredCount = 0;
-    while (!revisions.isEmpty()
-        && revisions.getFirst().position <= horizon
-        && expiredCount < MAX_EXPIRED_PER_WRITE) {
-      Revision revision = revisions.removeFirst();
+    for (Revision revision = findOldest();
+        revision != null && revision.position <= horizon && expiredCount < MAX_EXPIRED_PER_WRITE;
+        revision = findOldest()) {
+      var _ = evictedRevisions.isEmpty() ? removeResident() : evictedRevisions.removeFirst();
       oldestSnapshot = Math.max(oldestSnapshot, revision.position);
-      if (residentRevisions.peekFirst() == revision) {
-        residentBytes -= residentRevisions.removeFirst().encodedSize;
-      }
-      for (int index = revision.getFirstPartIndex();
-          durable && index <= revision.partIndex;
-          index++) {
-        journalDeletes.add(formatKey(revision.position, index));
+      if (durable) {
+        revision.forEachMember(IdRange.ALL, null, member -> journalDeletes.add(formatKey(member.position, member.partIndex)));
       }
       revisionCount.addAndGet(-revision.getPartCount());
       if (revision.imageKey != null) {
@@ -218,17 +227,19 @@ final class History {
       }
       expiredCount += revision.getPartCount();
     }
-    while (!importPositions.isEmpty() && importPositions.getFirst() <= horizon) {
+
+  while (!importPositions.isEmpty() && importPositions.getFirst() <= horizon) {
       oldestSnapshot = Math.max(oldestSnapshot, importPositions.removeFirst());
       expiredCount++;
     }
     if (expiredCount == 0) {
       return false;
     }
-    if (revisions.isEmpty()) {
+    Revision oldest = findOldest();
+    if (oldest == null) {
       newest = null;
     } else {
-      revisions.getFirst().previous = null;
+      oldest.previous = null;
     }
     residentAccount.setByteCount(residentBytes);
     writeState(journalPuts);
@@ -238,7 +249,10 @@ final class History {
   /** Returns the rows of a revision after {@code snapshot}. */
   List<RowChange> readRows(Revision revision, long snapshot) {
     DocumentChange change = revision.change;
-    if (change == null) {
+    byte[] encoded = revision.encoded;
+    if (encoded != null) {
+      change = decodeChange(encoded);
+    } else if (change == null) {
       List<byte[]> stored = new ArrayList<>(1);
       store.scanJournal(
           Objects.requireNonNullElse(
@@ -247,7 +261,7 @@ final class History {
       checkReadable(snapshot);
       change =
           revision.imageKey == null
-              ? Objects.requireNonNull(decodeRevision(stored.getFirst()).change)
+              ? decodeChange(stored.getFirst())
               : DocumentChange.read(new ByteReader(stored.getFirst()));
     }
     return change.rows();
@@ -255,23 +269,51 @@ final class History {
 
   private void publish(Revision revision) {
     revision.previous = newest;
-    revisions.addLast(revision);
-    if (durable && revision.change != null) {
-      residentRevisions.addLast(revision);
-      residentBytes += revision.encodedSize;
-    }
+    revision.sequenceNumber = ++lastSequenceNumber;
+    residentRevisions.addLast(revision);
+    residentBytes += getResidentBytes(revision);
     revisionCount.addAndGet(revision.getPartCount());
     newest = revision;
   }
 
+  private @Nullable Revision findOldest() {
+    return (evictedRevisions.isEmpty() ? residentRevisions : evictedRevisions).peekFirst();
+  }
+
+  private Revision removeResident() {
+    Revision revision = residentRevisions.removeFirst();
+    residentBytes -= getResidentBytes(revision);
+    return revision;
+  }
+
+  private static int getResidentBytes(Revision revision) {
+    byte[] encoded = revision.encoded;
+    return encoded == null ? 0 : REVISION_BYTES + encoded.length;
+  }
+
+  /** A record that the journal does not have yet stays. */
   private void evictRows() {
     residentAccount.setByteCount(residentBytes);
-    while (residentAccount.exceedsLimit()) {
-      Revision revision = residentRevisions.removeFirst();
-      residentBytes -= revision.encodedSize;
+    while (residentAccount.exceedsLimit() && isEvictable(residentRevisions.getFirst())) {
+      List<Revision> members = new ArrayList<>();
+      // The newest revision keeps its identity, and up to half of the bytes stay.
+      for (long minBytes = residentBytes / 2;
+          residentBytes > minBytes && residentRevisions.size() > 1 && RevisionBlock.canAppend(members, residentRevisions.getFirst()); ) {
+        members.add(removeResident());
+      }
+      if (members.isEmpty()) {
+        evictedRevisions.addLast(removeResident());
+        evictedRevisions.getLast().encoded = null;
+      } else {
+        evictedRevisions.addLast(Revision.ofBlock(members));
+        residentRevisions.getFirst().previous = evictedRevisions.getLast();
+      }
       residentAccount.setByteCount(residentBytes);
-      revision.change = null;
     }
+  }
+
+  private static boolean isEvictable(Revision revision) {
+    return revision.written || revision.encoded == null;
   }
 
   private static String formatKey(long position, int partIndex) {
@@ -296,9 +338,18 @@ final class History {
     long importPosition = input.readVarLong();
     DocumentChange change = DocumentChange.read(input);
     return input.getRemaining() == 0
-        ? new Revision(position, partIndex, importPosition, change, value.length)
+        ? new Revision(position, partIndex, importPosition, change)
         : new Revision(
             position, partIndex, importPosition, change.id(), StagedImage.read(input), null);
+  }
+
+  private static DocumentChange decodeChange(byte[] encoded) {
+    ByteReader input = new ByteReader(encoded);
+    // The position, the part index and the import position precede it.
+    for (int index = 0; index < 3; index++) {
+      var _ = input.readVarLong();
+    }
+    return DocumentChange.read(input);
   }
 
   private void writeState(Map<String, byte[]> journalPuts) {

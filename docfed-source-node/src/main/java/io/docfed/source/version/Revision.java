@@ -1,5 +1,8 @@
 package io.docfed.source.version;
 
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
+import java.util.function.Consumer;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
 import java.util.List;
@@ -17,10 +20,20 @@ final class Revision {
   /** Together they cover each changed row. Null if any row may have changed. */
   final @Nullable List<KeySpan> keySpans;
 
-  final int encodedSize;
+  /** See {@link ChangeMask}. Set before the revision is published, as is the next field. */
+  int changeMask = ChangeMask.ANY_CHANGE;
 
-  /** Null once the change is only in the journal. */
+  /** Grows by one along {@link #previous}, and by its member count at a {@link #block}. */
+  long sequenceNumber;
+
+  /** If not null, this revision stands for all of its members, and has the last one's position. */
+  @Nullable RevisionBlock block;
+
+  /** Null if the change is encoded, or only in the journal. */
   volatile @Nullable DocumentChange change;
+
+  /** The journal record, while the heap has room for it. */
+  volatile byte @Nullable [] encoded;
 
   volatile @Nullable Revision previous;
 
@@ -36,12 +49,12 @@ final class Revision {
   final @Nullable RevisionGroup group;
 
   Revision(
-      long position, int partIndex, long importPosition, DocumentChange change, int encodedSize) {
+      long position, int partIndex, long importPosition, DocumentChange change) {
     this.position = position;
     this.partIndex = partIndex;
     this.importPosition = importPosition;
     this.change = change;
-    this.encodedSize = encodedSize;
+    changeMask = ChangeMask.ofRows(change.rows());
     id = change.id();
     keySpans = KeySpan.summarize(change.rows());
     imageKey = null;
@@ -64,7 +77,7 @@ final class Revision {
     KeySpan keySpan = image == null ? null : image.getKeySpan();
     keySpans = keySpan == null ? null : List.of(keySpan);
     imageKey = image == null ? null : image.getKey();
-    encodedSize = 0;
+    
   }
 
   static Revision ofGroup(long position, long importPosition, RevisionGroup group) {
@@ -73,11 +86,31 @@ final class Revision {
         position, lastPartIndex, importPosition, group.getIds().getLast(), null, group);
   }
 
-  int getFirstPartIndex() {
-    return group == null ? partIndex : group.getFirstPartIndex();
+  /** Returns the revision that replaces the members in the history. */
+  static Revision ofBlock(List<Revision> members) {
+    Revision last = members.getLast();
+    Revision revision = new Revision(last.position, last.partIndex, 0, last.id, null, null);
+    revision.block = new RevisionBlock(members);
+    revision.sequenceNumber = last.sequenceNumber;
+    revision.previous = members.getFirst().previous;
+    revision.written = true;
+    return revision;
   }
 
+  /** Passes on each selected revision that this one stands for, the last one first. */
+  void forEachMember(IdRange range, @Nullable IdList ids, Consumer<Revision> consumer) {
+    if (group != null) {
+      group.forEachMember(this, range, ids, consumer);
+    } else if (block != null) {
+      block.forEachMember(this, range, ids, consumer);
+    } else if (range.contains(id) && (ids == null || ids.contains(id))) {
+      consumer.accept(this);
+    }
+  }
+
+  
+
   int getPartCount() {
-    return partIndex - getFirstPartIndex() + 1;
+    return block != null ? block.getSize() : group != null ? group.getIds().size() : 1;
   }
 }

@@ -40,15 +40,15 @@ public final class VersionedStore {
   /** The estimated heap size of the changes in one write of a large commit. */
   private static final long MAX_GROUP_BYTES = 4 << 20;
 
-  private final Source source;
+  private static final int MAX_CACHED_IMPORT_POSITIONS = 1 << 14;
+
+ private final Source source;
   private final Store store;
   private final History history;
   private final List<Long> pinnedSnapshots = new ArrayList<>();
 
-  /**
-   * The results of {@link #findImportPosition} since the newest import. Each entry has a revision
-   * that expires after that import does, so the history bounds the size.
-   */
+  /** A cache of the results of {@link #findImportPosition} since the newest import. */
+
   private final Map<DocumentId, Long> importPositionsById = new HashMap<>();
 
   private volatile long position;
@@ -68,10 +68,14 @@ public final class VersionedStore {
    *     and need little memory
    */
   public VersionedStore(Source source, Store store, boolean durable) {
+    this(source, store, new History(store, durable));
+  }
+
+  VersionedStore(Source source, Store store, History history) {
     this.source = source;
     this.store = store;
-    history = new History(store, durable);
-    position = store.getPosition();
+    this.history = history;
+ position = store.getPosition();
   }
 
   /** Returns the last commit that was applied completely. */
@@ -326,7 +330,10 @@ public final class VersionedStore {
       importPositionsById.clear();
       return 0;
     }
-    return importPositionsById.computeIfAbsent(id, this::findImportPosition);
+    if (importPositionsById.size() >= MAX_CACHED_IMPORT_POSITIONS) {
+ importPositionsById.clear();
+ }
+ return importPositionsById.computeIfAbsent(id, this::findImportPosition);
   }
 
   /**

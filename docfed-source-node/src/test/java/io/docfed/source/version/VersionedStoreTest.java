@@ -1,5 +1,8 @@
 package io.docfed.source.version;
 
+import io.docfed.source.store.HeapBudget;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,13 +47,18 @@ class VersionedStoreTest {
   private VersionedStore versions;
   private boolean isDurable;
   private boolean writing;
+ private long residentBytes = 1 << 20;
 
   private void openStore(boolean durable) {
     isDurable = durable;
     store = new MemoryStore();
-    versions = new VersionedStore(SOURCE, store, durable);
-    statesBySnapshot.clear();
+    versions = openVersions(durable);
+ statesBySnapshot.clear();
     statesBySnapshot.add(store.copy());
+  }
+
+  private VersionedStore openVersions(boolean durable) {
+    return new VersionedStore(SOURCE, store, new History(store, durable, new HeapBudget(residentBytes)));
   }
 
   private void commitImport(List<Document> documents) {
@@ -188,8 +196,10 @@ class VersionedStoreTest {
     }
   }
 
-  @Test
-  void everySnapshotIsExactWhileCommitsAreAppliedDuringReads() {
+  @ParameterizedTest
+ @ValueSource(longs = {1 << 20, 4000, 1})
+ void everySnapshotIsExactWhileCommitsAreAppliedDuringReads(long maxResidentBytes) {
+ residentBytes = maxResidentBytes;
     for (int round = 0; round < 300; round++) {
       boolean durable = round % 2 == 0;
       openStore(durable);
@@ -210,13 +220,32 @@ class VersionedStoreTest {
         if (random.nextInt(8) == 0) {
           commitManyDocuments();
         }
-        if (durable && random.nextInt(20) == 0) {
-          versions = new VersionedStore(SOURCE, store, true);
+        if (durable && random.nextInt(20) == 0) { versions = openVersions(true);
         }
         int age = random.nextInt(Math.min(statesBySnapshot.size(), 1 << random.nextInt(8)));
         assertReadsSnapshot(orders.drawSubquery(), statesBySnapshot.size() - 1 - age);
       }
     }
+  }
+
+  @Test
+  void evictedRevisionsExpireWithTheirRecords() {
+    residentBytes = 4000;
+    openStore(true);
+    for (int step = 0; step < 300; step++) {
+      commitRandomWrite();
+    }
+    int horizon = statesBySnapshot.size() / 2;
+    int revisionCount = versions.getRevisionCount();
+
+    versions.expire(horizon);
+
+    assertThat(versions.getRevisionCount()).isLessThan(revisionCount).isEqualTo(openVersions(true).getRevisionCount());
+    for (int snapshot = horizon; snapshot < statesBySnapshot.size(); snapshot++) {
+      assertReadsSnapshot(orders.drawSubquery(), snapshot);
+    }
+    versions.expire(Long.MAX_VALUE);
+    assertThat(openVersions(true).getRevisionCount()).isZero();
   }
 
   @Test

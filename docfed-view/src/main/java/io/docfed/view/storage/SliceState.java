@@ -78,13 +78,13 @@ public record SliceState(
       return new SliceState(newPosition, lastVersion, openGaps, closedGaps);
     }
     Map<DocumentId, Gap> open = new HashMap<>(openGaps);
-    List<Gap> closed = new ArrayList<>(closedGaps);
+    List<Gap> closed = closedGaps;
     for (Gap gap : gaps) {
       if (gap.end() == Gap.OPEN) {
         open.put(gap.id(), gap);
       } else {
         open.remove(gap.id());
-        closed.add(gap);
+        closed = GapList.append(closed, gap);
       }
     }
     return new SliceState(newPosition, lastVersion, open, closed);
