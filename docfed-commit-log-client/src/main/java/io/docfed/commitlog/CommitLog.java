@@ -148,7 +148,8 @@ public interface CommitLog extends AutoCloseable {
    * @param checkMetadata runs if a {@linkplain #commitFence fence} follows checkedSnapshot, with
    *     metadata that is read after the fence. It throws to cancel the import
    * @throws DocfedException ALREADY_EXISTS if such a document is imported, or VERSION_CONFLICT if
-   *     an import without {@link ImportedIds} committed after checkedSnapshot or this one was abandoned. Both are final
+   *     an import without {@link ImportedIds} committed after checkedSnapshot or this one was
+   *     abandoned. Both are final
    */
   long commitImport(
       String importId,

@@ -1,6 +1,5 @@
 package io.docfed.commitlog;
 
-import java.util.UUID;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -10,6 +9,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import java.util.Iterator;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -49,15 +49,20 @@ public final class ImportedIds {
   }
 
   /** Stores the idCount ascending ids, or that they are too many. */
-  public static void uploadIds(CommitLog log, String importId, Iterator<DocumentId> ids, long idCount, Deadline deadline) {
+  public static void uploadIds(
+      CommitLog log, String importId, Iterator<DocumentId> ids, long idCount, Deadline deadline) {
     ChunkKind kind = ChunkKind.INNER;
     for (long index = 0; kind == ChunkKind.INNER; index++) {
       IdList chunk = idCount > MAX_ID_COUNT ? IdList.EMPTY : takeChunk(ids);
-      kind = idCount > MAX_ID_COUNT ? ChunkKind.OMITTED : ids.hasNext() ? ChunkKind.INNER : ChunkKind.LAST;
+      kind =
+          idCount > MAX_ID_COUNT
+              ? ChunkKind.OMITTED
+              : ids.hasNext() ? ChunkKind.INNER : ChunkKind.LAST;
       ByteWriter output = new ByteWriter();
       output.writeByte(kind.ordinal());
       chunk.write(output);
-      log.uploadImportChunk(new ImportChunkId(importId, CHUNK_OWNER, index), output.toByteArray(), deadline);
+      log.uploadImportChunk(
+          new ImportChunkId(importId, CHUNK_OWNER, index), output.toByteArray(), deadline);
     }
   }
 
@@ -72,11 +77,14 @@ public final class ImportedIds {
   }
 
   /** Passes on the import's ids in ascending parts. Returns false if it has no list. */
-  public static boolean tryReadIds(CommitLog log, Commit.Import imported, Deadline deadline, Consumer<IdList> consumer) {
+  public static boolean tryReadIds(
+      CommitLog log, Commit.Import imported, Deadline deadline, Consumer<IdList> consumer) {
     ChunkKind kind = isListed(imported) ? ChunkKind.INNER : ChunkKind.OMITTED;
     for (long index = 0; kind == ChunkKind.INNER; index++) {
       ByteReader input =
-          new ByteReader(log.readImportChunk(new ImportChunkId(imported.importId(), CHUNK_OWNER, index), deadline));
+          new ByteReader(
+              log.readImportChunk(
+                  new ImportChunkId(imported.importId(), CHUNK_OWNER, index), deadline));
       kind = ChunkKind.values()[input.readByte()];
       consumer.accept(IdList.read(input));
     }
@@ -90,7 +98,11 @@ public final class ImportedIds {
    * @throws DocfedException ALREADY_EXISTS if it has one
    */
   public static boolean proveDisjoint(
-      CommitLog log, Commit.Import committed, IdRange idBounds, Predicate<DocumentId> isImported, Deadline deadline) {
+      CommitLog log,
+      Commit.Import committed,
+      IdRange idBounds,
+      Predicate<DocumentId> isImported,
+      Deadline deadline) {
     return committed.idBounds().intersect(idBounds).isEmpty()
         || tryReadIds(
             log,

@@ -121,16 +121,18 @@ public final class Mediator implements AutoCloseable {
 
   /** Returns an importer for one import. */
   public Importer createImporter(Deadline deadline, Consumer<String> progress) {
-    Importer importer = new Importer(
-        federation,
-        sources.reader(),
-        sources.writer(),
-        commitLog,
-        temporaryDirectory,
-        deadline, progress);
- importer.setViews(sources.views()::beginImport);
- return importer;
- }
+    Importer importer =
+        new Importer(
+            federation,
+            sources.reader(),
+            sources.writer(),
+            commitLog,
+            temporaryDirectory,
+            deadline,
+            progress);
+    importer.setViews(sources.views()::beginImport);
+    return importer;
+  }
 
   /** Returns what this mediator serves to other mediators. */
   public Routes createPeerRoutes(AdmissionController admission) {

@@ -1,5 +1,7 @@
 package io.docfed.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -35,11 +37,11 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
- * Records searches while two clients import scattered ids and nodes fail, and then checks the record.
- * No imported dossier is amended, so its {@code _version} is the snapshot that first shows it.
+ * Records searches while two clients import scattered ids and nodes fail, and then checks the
+ * record. No imported dossier is amended, so its {@code _version} is the snapshot that first shows
+ * it.
  */
 class ImportHistoryTest {
   private static final int MAX_ID = 20_000;
@@ -47,8 +49,10 @@ class ImportHistoryTest {
   private static final int IMPORT_SIZE = 6;
   private static final int IMPORTS_PER_PHASE = 4;
   private static final String IMPORTED = "SELECT * FROM dossiers d WHERE carrier = 'IMPORTED'";
-  private static final String FAILED = " AND EXISTS (SELECT 1 FROM d.inspections i WHERE i.result = 'FAILED')";
-  private static final String UNPAID = " AND EXISTS (SELECT 1 FROM d.payments p WHERE p.status = 'UNPAID')";
+  private static final String FAILED =
+      " AND EXISTS (SELECT 1 FROM d.inspections i WHERE i.result = 'FAILED')";
+  private static final String UNPAID =
+      " AND EXISTS (SELECT 1 FROM d.payments p WHERE p.status = 'UNPAID')";
   private static final Map<String, LongPredicate> FILTERS =
       Map.of("", _ -> true, FAILED, id -> id % 2 == 0, UNPAID, id -> id % 3 == 0);
 
@@ -66,15 +70,22 @@ class ImportHistoryTest {
 
   @Test
   void noDossierIsMissingDuplicatedOrTorn() throws Exception {
-    List<Long> ids = new ArrayList<>(LongStream.range(1, MAX_ID).filter(id -> id % STORED_ID_STEP != 0).boxed().toList());
+    List<Long> ids =
+        new ArrayList<>(
+            LongStream.range(1, MAX_ID).filter(id -> id % STORED_ID_STEP != 0).boxed().toList());
     Collections.shuffle(ids, new Random(1));
     unusedIds.addAll(ids);
     try (ProcessCluster cluster = new ProcessCluster(new CustomsConfig(3).toTree())) {
       Path file =
           Files.write(
               cluster.resolvePath("dossiers.jsonl"),
-              LongStream.rangeClosed(1, MAX_ID / STORED_ID_STEP).mapToObj(index -> new DossierBuilder(index * STORED_ID_STEP).build().toString()).toList());
-      cluster.runUp("--import", file.toString(), "--view-nodes", "2", "--mediators", "2", "--no-warm-up").requireSuccess();
+              LongStream.rangeClosed(1, MAX_ID / STORED_ID_STEP)
+                  .mapToObj(index -> new DossierBuilder(index * STORED_ID_STEP).build().toString())
+                  .toList());
+      cluster
+          .runUp(
+              "--import", file.toString(), "--view-nodes", "2", "--mediators", "2", "--no-warm-up")
+          .requireSuccess();
       List<ApiClient> clients = List.of(cluster.createClient(0), cluster.createClient(1));
       clients.forEach(ApiClient::waitUntilViewsAreBuilt);
       List<Path> slices = listSlices(cluster);
@@ -125,7 +136,9 @@ class ImportHistoryTest {
   private void waitForTraffic() {
     long importCount = countAcknowledgedImports() + IMPORTS_PER_PHASE;
     int searchCount = searches.size() + IMPORTS_PER_PHASE;
-    Polling.waitUntil("imports and searches succeed", () -> countAcknowledgedImports() >= importCount && searches.size() >= searchCount);
+    Polling.waitUntil(
+        "imports and searches succeed",
+        () -> countAcknowledgedImports() >= importCount && searches.size() >= searchCount);
   }
 
   private long countAcknowledgedImports() {
@@ -147,7 +160,12 @@ class ImportHistoryTest {
     List<Long> ids = Stream.generate(unusedIds::remove).limit(IMPORT_SIZE).toList();
     long snapshot = 0;
     try {
-      ApiResponse response = client.sendPost("/v1/imports", ids.stream().map(id -> createDossier(id).toString()).collect(Collectors.joining("\n")));
+      ApiResponse response =
+          client.sendPost(
+              "/v1/imports",
+              ids.stream()
+                  .map(id -> createDossier(id).toString())
+                  .collect(Collectors.joining("\n")));
       assertThat(response.status()).as("%s", response.body()).isIn(200, 503, 504);
       snapshot = response.body().path("snapshot").asLong();
       acknowledgedSnapshot.accumulateAndGet(snapshot, Math::max);
@@ -168,7 +186,8 @@ class ImportHistoryTest {
 
   private void amendDossier(ApiClient client) {
     long id = STORED_ID_STEP * ThreadLocalRandom.current().nextLong(1, MAX_ID / STORED_ID_STEP);
-    ApiResponse response = client.sendAmendment("dossiers", id, Json.parse("{\"set\": {\"status\": \"HELD\"}}"));
+    ApiResponse response =
+        client.sendAmendment("dossiers", id, Json.parse("{\"set\": {\"status\": \"HELD\"}}"));
     acknowledgedSnapshot.accumulateAndGet(response.body().path("snapshot").asLong(), Math::max);
   }
 
@@ -183,7 +202,12 @@ class ImportHistoryTest {
     JsonNode body = response.body();
     if (response.status() == 200 && body.path("complete").asBoolean()) {
       assertThat(body.hasNonNull("next_cursor")).isFalse();
-      searches.add(new Search(filter, minSnapshot, body.get("snapshot").asLong(), body.get("rows").valueStream().toList()));
+      searches.add(
+          new Search(
+              filter,
+              minSnapshot,
+              body.get("snapshot").asLong(),
+              body.get("rows").valueStream().toList()));
     }
     return response;
   }
@@ -192,24 +216,44 @@ class ImportHistoryTest {
     return ApiClient.createQuery(sql + " ORDER BY dossier_id").put("page_size", 10_000);
   }
 
-  private static List<JsonNode> readSourceRows(ApiClient client) { return client.sendQuery(createRequest(IMPORTED).put("use_views", false)).requireSuccess().get("rows").valueStream().toList();
+  private static List<JsonNode> readSourceRows(ApiClient client) {
+    return client
+        .sendQuery(createRequest(IMPORTED).put("use_views", false))
+        .requireSuccess()
+        .get("rows")
+        .valueStream()
+        .toList();
   }
 
   private void checkHistory(List<JsonNode> finalRows) {
-    Map<Long, Long> versionsById = finalRows.stream().collect(Collectors.toMap(ImportHistoryTest::getId, ImportHistoryTest::getVersion));
+    Map<Long, Long> versionsById =
+        finalRows.stream()
+            .collect(Collectors.toMap(ImportHistoryTest::getId, ImportHistoryTest::getVersion));
     for (Import imported : imports) {
-      long expected = imported.snapshot() > 0 ? imported.snapshot() : versionsById.getOrDefault(imported.ids().getFirst(), 0L);
-      assertThat(imported.ids()).as("%s", imported).allMatch(id -> versionsById.getOrDefault(id, 0L) == expected);
+      long expected =
+          imported.snapshot() > 0
+              ? imported.snapshot()
+              : versionsById.getOrDefault(imported.ids().getFirst(), 0L);
+      assertThat(imported.ids())
+          .as("%s", imported)
+          .allMatch(id -> versionsById.getOrDefault(id, 0L) == expected);
     }
     for (JsonNode row : finalRows) {
-      assertThat(List.of("parties", "line_items", "inspections", "payments")).as("%s", row).allMatch(name -> row.get(name).size() == 1);
+      assertThat(List.of("parties", "line_items", "inspections", "payments"))
+          .as("%s", row)
+          .allMatch(name -> row.get(name).size() == 1);
     }
     for (Search search : searches) {
       assertThat(search.snapshot()).isGreaterThanOrEqualTo(search.minSnapshot());
       assertThat(search.rows())
           .as("filter '%s' at snapshot %d", search.filter(), search.snapshot())
           .isEqualTo(
-              finalRows.stream().filter(row -> getVersion(row) <= search.snapshot() && FILTERS.get(search.filter()).test(getId(row))).toList());
+              finalRows.stream()
+                  .filter(
+                      row ->
+                          getVersion(row) <= search.snapshot()
+                              && FILTERS.get(search.filter()).test(getId(row)))
+                  .toList());
     }
   }
 
@@ -224,7 +268,9 @@ class ImportHistoryTest {
   private static List<Path> listSlices(ProcessCluster cluster) throws IOException {
     List<Path> slices = new ArrayList<>();
     for (String name : List.of("view-1", "view-2", "mediator-1", "mediator-2")) {
-      try (Stream<Path> paths = Files.walk(cluster.getDataDirectory().resolve("nodes").resolve(name).resolve("data/views"), 2)) {
+      try (Stream<Path> paths =
+          Files.walk(
+              cluster.getDataDirectory().resolve("nodes").resolve(name).resolve("data/views"), 2)) {
         slices.addAll(paths.sorted().toList());
       }
     }

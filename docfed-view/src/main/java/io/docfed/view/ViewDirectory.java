@@ -41,7 +41,6 @@ public interface ViewDirectory {
    */
   HeaderWrites getHeaderWrites(IdRange range);
 
-
   /** Returns what stages imports at all processes that store views. */
   default ViewImport.Factory getImportFactory() {
     return (_, _) -> ViewImport.NONE;

@@ -1,13 +1,13 @@
 package io.docfed.benchmark.check;
 
-import com.google.common.primitives.Longs;
-import io.docfed.benchmark.workload.Amendment;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Longs;
 import io.docfed.benchmark.customs.CustomsGenerator;
 import io.docfed.benchmark.customs.Dossier;
 import io.docfed.benchmark.customs.DossierJson;
+import io.docfed.benchmark.workload.Amendment;
 import io.docfed.benchmark.workload.DossierAttributes;
 import io.docfed.benchmark.workload.Query;
 import io.docfed.benchmark.workload.QueryClass;
@@ -44,7 +44,7 @@ public final class ReferenceEvaluator {
   private final CustomsGenerator data;
   private final Map<Long, TreeMap<Long, State>> statesById = new HashMap<>();
   private final long[] amendedIds;
- private final TreeMap<Long, AmendmentJournal.Entry> importsByFirstId = new TreeMap<>();
+  private final TreeMap<Long, AmendmentJournal.Entry> importsByFirstId = new TreeMap<>();
 
   public ReferenceEvaluator(CustomsGenerator data, List<AmendmentJournal.Entry> commits) {
     this.data = data;
@@ -56,7 +56,8 @@ public final class ReferenceEvaluator {
         importsByFirstId.put(commit.amendment().dossierId(), commit);
         continue;
       }
-      TreeMap<Long, State> states = statesById.computeIfAbsent(commit.amendment().dossierId(), _ -> new TreeMap<>());
+      TreeMap<Long, State> states =
+          statesById.computeIfAbsent(commit.amendment().dossierId(), _ -> new TreeMap<>());
       Revision previous =
           states.isEmpty() ? Revision.NONE : states.lastEntry().getValue().revision();
       states.put(
@@ -74,7 +75,9 @@ public final class ReferenceEvaluator {
     return Longs.max(
         data.getDossierCount(),
         amendedIds.length == 0 ? 0 : amendedIds[amendedIds.length - 1],
-        importsByFirstId.isEmpty() ? 0 : importsByFirstId.lastEntry().getValue().amendment().computeLastId());
+        importsByFirstId.isEmpty()
+            ? 0
+            : importsByFirstId.lastEntry().getValue().amendment().computeLastId());
   }
 
   /** Returns the expected rows. Only dossiers that have been amended have {@code _version}. */
@@ -145,7 +148,8 @@ public final class ReferenceEvaluator {
         deadline.check();
       }
       Revision revision = Revision.NONE;
-      boolean exists = id <= data.getDossierCount() || findImportedState(id, snapshot).snapshot() > 0;
+      boolean exists =
+          id <= data.getDossierCount() || findImportedState(id, snapshot).snapshot() > 0;
       if (amendedIndex >= 0 && amendedIds[amendedIndex] == id) {
         amendedIndex--;
         State state = findState(id, snapshot);
@@ -169,7 +173,9 @@ public final class ReferenceEvaluator {
   private State findImportedState(long id, long snapshot) {
     Map.Entry<Long, AmendmentJournal.Entry> floor = importsByFirstId.floorEntry(id);
     AmendmentJournal.Entry commit = floor == null ? null : floor.getValue();
-    return commit != null && id <= commit.amendment().computeLastId() && commit.snapshot() <= snapshot
+    return commit != null
+            && id <= commit.amendment().computeLastId()
+            && commit.snapshot() <= snapshot
         ? new State(commit.snapshot(), commit.version(), Revision.NONE)
         : GENERATED;
   }

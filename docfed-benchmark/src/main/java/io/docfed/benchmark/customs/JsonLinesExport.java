@@ -33,7 +33,9 @@ public final class JsonLinesExport {
   }
 
   /** Writes the dossiers from firstId to lastId on the calling thread. */
-  public static void writeRange(CustomsGenerator generator, long firstId, long lastId, OutputStream output) throws IOException {
+  public static void writeRange(
+      CustomsGenerator generator, long firstId, long lastId, OutputStream output)
+      throws IOException {
     for (long start = firstId; start <= lastId; start += CHUNK_SIZE) {
       output.write(encodeChunk(generator, start, Math.min(start + CHUNK_SIZE, lastId + 1)));
     }

@@ -29,7 +29,7 @@ public final class BlockingClient {
 
   private static final int STREAM_CHUNK_BYTES = 64 << 10;
 
- private final Target target;
+  private final Target target;
   private final Duration timeout;
   private final AtomicInteger requestCount = new AtomicInteger();
 

@@ -1,24 +1,25 @@
 package io.docfed.benchmark.driver;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.Ints;
+import io.docfed.benchmark.check.Json;
 import io.docfed.benchmark.check.WrongAnswerException;
 import io.docfed.benchmark.customs.JsonLinesExport;
 import io.docfed.benchmark.report.Completion;
 import io.docfed.benchmark.report.Outcome;
 import io.docfed.benchmark.report.RunRecorder;
 import io.docfed.benchmark.workload.Amendment;
-import io.docfed.benchmark.check.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /**
- * Imports new dossiers during a run. After each import, a count and a lookup must find its dossiers,
- * and the reference has them for every later search.
+ * Imports new dossiers during a run. After each import, a count and a lookup must find its
+ * dossiers, and the reference has them for every later search.
  */
 public final class ImportTraffic implements AutoCloseable {
   static final String SERIES = "import";
@@ -38,14 +39,17 @@ public final class ImportTraffic implements AutoCloseable {
       checkArgument(
           rate >= 0 && dossierCount > 0 && largeDossierCount >= 0,
           "the import rate %s and the large import's size %s must not be negative, and the import size %s must be positive",
-          rate, largeDossierCount, dossierCount);
+          rate,
+          largeDossierCount,
+          dossierCount);
     }
   }
 
   private final Workload workload;
   private final RunRecorder recorder;
   private final BlockingClient client;
-  private final ExecutorService executor = Executors.newCachedThreadPool(Thread.ofPlatform().name("import-", 0).daemon().factory());
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("import-", 0).daemon().factory());
 
   /** Starts the imports, which continue until the recorder's end time. */
   ImportTraffic(Workload workload, Settings settings, RunRecorder recorder) {
@@ -55,7 +59,9 @@ public final class ImportTraffic implements AutoCloseable {
     if (settings.rate() > 0) {
       executor.execute(
           () -> {
-            for (long time = recorder.getStartTime(); time - recorder.getEndTime() < 0; time += (long) (1e9 / settings.rate())) {
+            for (long time = recorder.getStartTime();
+                time - recorder.getEndTime() < 0;
+                time += (long) (1e9 / settings.rate())) {
               runImport(SERIES, time, settings.dossierCount());
             }
           });
@@ -83,7 +89,8 @@ public final class ImportTraffic implements AutoCloseable {
       completion =
           response.status() == 200
               ? checkVisibility(imported)
-              : Completion.ofErrorStatus(response.status(), new String(response.body(), StandardCharsets.UTF_8));
+              : Completion.ofErrorStatus(
+                  response.status(), new String(response.body(), StandardCharsets.UTF_8));
     } catch (WrongAnswerException e) {
       completion = Completion.ofMiss(Outcome.WRONG, String.valueOf(e.getMessage()));
     } catch (IOException e) {
@@ -95,9 +102,15 @@ public final class ImportTraffic implements AutoCloseable {
   private Completion checkVisibility(Amendment imported) throws IOException {
     long lastId = imported.computeLastId();
     long count =
-        queryNumber(client, "SELECT count(*) AS n FROM dossiers WHERE dossier_id BETWEEN %d AND %d".formatted(imported.dossierId(), lastId));
+        queryNumber(
+            client,
+            "SELECT count(*) AS n FROM dossiers WHERE dossier_id BETWEEN %d AND %d"
+                .formatted(imported.dossierId(), lastId));
     long foundId =
-        queryNumber(client, "SELECT dossier_id AS n FROM dossiers WHERE mrn = '%s'".formatted(workload.data().generateMrn(lastId)));
+        queryNumber(
+            client,
+            "SELECT dossier_id AS n FROM dossiers WHERE mrn = '%s'"
+                .formatted(workload.data().generateMrn(lastId)));
     if (count != imported.bits() || foundId != lastId) {
       throw new WrongAnswerException(
           "after the import of dossiers %d to %d, their count is %d, and the last one's mrn finds dossier %d",
@@ -106,20 +119,34 @@ public final class ImportTraffic implements AutoCloseable {
     return Completion.ofSuccess(Ints.saturatedCast(count), 0);
   }
 
-  /** Repeats an import of unknown outcome, of which at most one copy commits. Returns whether one has. */
-  static boolean tryResolveImport(BlockingClient client, Workload workload, Amendment imported) throws IOException {
-    long version = queryNumber(client, "SELECT _version AS n FROM dossiers WHERE dossier_id = " + imported.dossierId());
+  /**
+   * Repeats an import of unknown outcome, of which at most one copy commits. Returns whether one
+   * has.
+   */
+  static boolean tryResolveImport(BlockingClient client, Workload workload, Amendment imported)
+      throws IOException {
+    long version =
+        queryNumber(
+            client,
+            "SELECT _version AS n FROM dossiers WHERE dossier_id = " + imported.dossierId());
     if (version > 0) {
       workload.journal().recordImport(imported, version);
     }
     return version > 0 || sendImport(client, workload, imported).status() == 200;
   }
 
-  private static BlockingClient.Response sendImport(BlockingClient client, Workload workload, Amendment imported) throws IOException {
+  private static BlockingClient.Response sendImport(
+      BlockingClient client, Workload workload, Amendment imported) throws IOException {
     BlockingClient.Response response =
-        client.postStream("/v1/imports", output -> JsonLinesExport.writeRange(workload.data(), imported.dossierId(), imported.computeLastId(), output));
+        client.postStream(
+            "/v1/imports",
+            output ->
+                JsonLinesExport.writeRange(
+                    workload.data(), imported.dossierId(), imported.computeLastId(), output));
     if (response.status() == 200) {
-      workload.journal().recordImport(imported, Json.parseTree(response.body()).path("snapshot").asLong());
+      workload
+          .journal()
+          .recordImport(imported, Json.parseTree(response.body()).path("snapshot").asLong());
     }
     return response;
   }

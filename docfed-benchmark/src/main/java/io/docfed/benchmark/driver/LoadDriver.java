@@ -50,7 +50,7 @@ public final class LoadDriver {
   private final BlockingClient client;
   private final SplittableRandom random;
   private @Nullable SearchTrace trace;
- private ImportTraffic.Settings imports = ImportTraffic.Settings.NONE;
+  private ImportTraffic.Settings imports = ImportTraffic.Settings.NONE;
 
   /**
    * Throws IOException if the cluster does not hold the data that the generator and journal
@@ -103,7 +103,9 @@ public final class LoadDriver {
               mock,
               MOCK_RUN_RATE,
               Duration.ZERO,
-              new RunChecks(mock), null, ImportTraffic.Settings.NONE,
+              new RunChecks(mock),
+              null,
+              ImportTraffic.Settings.NONE,
               new SplittableRandom(0));
     }
   }
@@ -141,7 +143,9 @@ public final class LoadDriver {
       double rate,
       Duration warmUp,
       RunChecks checks,
-      @Nullable SearchTrace trace, ImportTraffic.Settings imports, SplittableRandom random)
+      @Nullable SearchTrace trace,
+      ImportTraffic.Settings imports,
+      SplittableRandom random)
       throws IOException, InterruptedException {
     LoadSettings settings = workload.settings();
     boolean hasEpoll = Epoll.isAvailable();
@@ -178,7 +182,7 @@ public final class LoadDriver {
               .toList();
       Runnable awaitProbes = checks.startProbes(recorder.getEndTime(), random.split());
       try (var _ = new ImportTraffic(workload, imports, recorder);
- var _ = new HugeFetcher(workload, recorder);
+          var _ = new HugeFetcher(workload, recorder);
           var _ = new OwnerTraffic(workload, recorder, random.split())) {
         recorder.awaitEnd();
         finishes.forEach(CompletableFuture::join);
@@ -212,7 +216,8 @@ public final class LoadDriver {
       if (amendment.kind() == Amendment.Kind.IMPORT) {
         return ImportTraffic.tryResolveImport(client, workload, amendment);
       }
-      BlockingClient.Response response = client.postJson("/v1/amendments", amendment.encodeRequest(workload.data()));
+      BlockingClient.Response response =
+          client.postJson("/v1/amendments", amendment.encodeRequest(workload.data()));
       if (response.status() == 200) {
         workload.journal().recordCommit(amendment, Json.parseTree(response.body()));
       }

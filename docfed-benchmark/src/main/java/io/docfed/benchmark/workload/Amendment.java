@@ -34,8 +34,8 @@ public record Amendment(String amendmentId, Kind kind, long dossierId, long bits
     REASSESS(30),
     /** Port, tariff, treasury and lab. */
     INSPECT(15),
- /** An import of {@code bits} new dossiers, from {@code dossierId} on. It is never drawn. */
- IMPORT(0);
+    /** An import of {@code bits} new dossiers, from {@code dossierId} on. It is never drawn. */
+    IMPORT(0);
 
     final int percent;
 

@@ -1,16 +1,17 @@
 package io.docfed.benchmark.workload;
 
-import java.util.stream.Stream;
 import io.docfed.benchmark.customs.AliasTable;
 import io.docfed.benchmark.customs.ZipfDistribution;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Draws amendments on dossiers that are Zipf(1.0) from the newest generated one. Thread-safe. */
 public final class AmendmentGenerator {
-  private static final List<Amendment.Kind> KINDS = Stream.of(Amendment.Kind.values()).filter(kind -> kind.percent > 0).toList();
+  private static final List<Amendment.Kind> KINDS =
+      Stream.of(Amendment.Kind.values()).filter(kind -> kind.percent > 0).toList();
   private static final AliasTable KIND_TABLE =
       new AliasTable(KINDS.stream().mapToDouble(kind -> kind.percent).toArray());
 
@@ -36,8 +37,11 @@ public final class AmendmentGenerator {
     return new Amendment(idPrefix + sequenceNumber.incrementAndGet(), kind, id, random.nextLong());
   }
 
-
   public Amendment createImport(long importedCount) {
-    return new Amendment(idPrefix + sequenceNumber.incrementAndGet(), Amendment.Kind.IMPORT, lastCreatedId.getAndAdd(importedCount) + 1, importedCount);
+    return new Amendment(
+        idPrefix + sequenceNumber.incrementAndGet(),
+        Amendment.Kind.IMPORT,
+        lastCreatedId.getAndAdd(importedCount) + 1,
+        importedCount);
   }
 }

@@ -1,10 +1,10 @@
 package io.docfed.cli.bench;
 
-import io.docfed.benchmark.driver.ImportTraffic;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.docfed.benchmark.check.AmendmentJournal;
 import io.docfed.benchmark.customs.CustomsGenerator;
+import io.docfed.benchmark.driver.ImportTraffic;
 import io.docfed.benchmark.driver.LoadDriver;
 import io.docfed.benchmark.driver.LoadSettings;
 import io.docfed.benchmark.driver.RateSearch;
@@ -114,13 +114,23 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Also write each measured search's times, for docfed bench breakdown.")
   private @Nullable Path traceFile;
 
-  @Option(names = "--import-rate", paramLabel = "R", description = "Imports of new dossiers a second. They need an administrator's token.")
+  @Option(
+      names = "--import-rate",
+      paramLabel = "R",
+      description = "Imports of new dossiers a second. They need an administrator's token.")
   private double importRate;
 
-  @Option(names = "--import-size", paramLabel = "N", defaultValue = "100", description = "The dossiers of each such import. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--import-size",
+      paramLabel = "N",
+      defaultValue = "100",
+      description = "The dossiers of each such import. Default: ${DEFAULT-VALUE}.")
   private int importSize;
 
-  @Option(names = "--large-import", paramLabel = "N", description = "Also import N new dossiers at once, when the warm-up ends.")
+  @Option(
+      names = "--large-import",
+      paramLabel = "N",
+      description = "Also import N new dossiers at once, when the warm-up ends.")
   private long largeImportSize;
 
   @Option(
@@ -165,7 +175,8 @@ public final class BenchCommand implements Callable<Integer> {
               rate -> {
                 LoadDriver driver = prepareDriver(target, data, journal);
                 driver.setTrace(trace);
- driver.setImports(new ImportTraffic.Settings(importRate, importSize, largeImportSize));
+                driver.setImports(
+                    new ImportTraffic.Settings(importRate, importSize, largeImportSize));
                 return runAtRate(driver, rate);
               });
       int unknownCount = journal.listUnknownAmendments().size();

@@ -1,6 +1,5 @@
 package io.docfed.cli.cluster;
 
-import io.docfed.view.node.ViewImportClient;
 import io.docfed.benchmark.customs.CustomsDataSet;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
@@ -17,6 +16,7 @@ import io.docfed.rpc.Transport;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.storage.DurableFiles;
+import io.docfed.view.node.ViewImportClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,8 +137,10 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
               cluster.getDirectory().getRunDirectory(),
               Deadline.createUnlimited(),
               progress::update);
-      importer.setViews(new ViewImportClient(config.federation(), config.getTopology(), transport, log));
- if (marker != null) { importer.setImportIdListener(importId -> marker.recordImport(importId, inputDescription));
+      importer.setViews(
+          new ViewImportClient(config.federation(), config.getTopology(), transport, log));
+      if (marker != null) {
+        importer.setImportIdListener(importId -> marker.recordImport(importId, inputDescription));
       }
       Importer.Result result = action.run(importer);
       completeImport(result.snapshot(), result.shards(), dataSetText, progress);

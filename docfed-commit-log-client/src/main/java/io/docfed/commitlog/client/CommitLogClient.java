@@ -1,6 +1,5 @@
 package io.docfed.commitlog.client;
 
-import io.docfed.commitlog.ImportedIds;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.ImportChunkId;
+import io.docfed.commitlog.ImportedIds;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
@@ -313,7 +313,8 @@ final class CommitLogClient implements CommitLog {
             case Commit.Import other
                 when change instanceof CommitRecord.Import own
                     && ImportedIds.isListed(other)
-                    && ImportedIds.proveDisjoint(this, other, own.idBounds(), isImported, deadline) -> {}
+                    && ImportedIds.proveDisjoint(
+                        this, other, own.idBounds(), isImported, deadline) -> {}
             case Commit.Import _, Commit.Baseline _ ->
                 throw new DocfedException(
                     ErrorCode.VERSION_CONFLICT,

@@ -1,12 +1,11 @@
 package io.docfed.mediator.load;
 
-import com.google.common.collect.Iterators;
-import io.docfed.commitlog.ImportedIds;
-import java.util.ArrayList;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.ImportedIds;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -28,6 +27,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -37,7 +37,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -227,7 +226,7 @@ public final class Importer {
 
   private Result importDocuments(DocumentInput input) throws IOException {
     String importId = ImportedIds.createImportId();
- StagedImport staged = beginImport(importId, views.beginImport(importId, deadline));
+    StagedImport staged = beginImport(importId, views.beginImport(importId, deadline));
     try (staged;
         IdSorter ids = new IdSorter(federation.getSchema(), temporaryDirectory)) {
       long documentCount = stageDocuments(input, staged, ids);
@@ -240,7 +239,10 @@ public final class Importer {
           String.format(Locale.ROOT, "%,d documents read, building indexes", documentCount));
       List<Runnable> tasks = new ArrayList<>();
       staged.listShards().forEach(shard -> tasks.add(() -> staged.finishShard(shard)));
-      tasks.add(() -> staged.uploadIds(Iterators.transform(ids.iterateEntries(), IdSorter.Entry::id), documentCount));
+      tasks.add(
+          () ->
+              staged.uploadIds(
+                  Iterators.transform(ids.iterateEntries(), IdSorter.Entry::id), documentCount));
       tasks.add(staged::finishViews);
       runForEach(tasks, Runnable::run);
       return new Result(
@@ -354,7 +356,8 @@ public final class Importer {
 
   private static <T> void runForEach(List<T> inputs, Consumer<T> action) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      inputs.stream().map(input -> executor.submit(() -> action.accept(input)))
+      inputs.stream()
+          .map(input -> executor.submit(() -> action.accept(input)))
           .toList()
           .forEach(Importer::awaitTask);
     }

@@ -1,8 +1,7 @@
 package io.docfed.mediator.load;
 
-import io.docfed.commitlog.ImportedIds;
-import java.util.Iterator;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.ImportedIds;
 import io.docfed.model.Deadline;
 import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DocfedException;
@@ -21,6 +20,7 @@ import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.store.BulkLoad;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,7 +38,7 @@ final class StagedImport implements AutoCloseable {
   private final ShardWriter writer;
   private final CommitLog log;
   private final String importId;
- private final ViewImport views;
+  private final ViewImport views;
   private final Deadline deadline;
   private final Map<Shard, ShardImport> parts = new ConcurrentHashMap<>();
   private final Map<Shard, Load> loads = new ConcurrentHashMap<>();
@@ -51,7 +51,7 @@ final class StagedImport implements AutoCloseable {
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("import-lease").factory());
   private volatile boolean mayHaveCommitted;
- private volatile boolean hasLoggedIds;
+  private volatile boolean hasLoggedIds;
 
   private record Load(BulkLoad target, ReentrantLock lock) {}
 
@@ -59,8 +59,10 @@ final class StagedImport implements AutoCloseable {
       Federation federation,
       ShardWriter writer,
       CommitLog log,
-      String importId, ViewImport views, Deadline deadline) {
- this.views = views;
+      String importId,
+      ViewImport views,
+      Deadline deadline) {
+    this.views = views;
     this.log = log;
     this.federation = federation;
     this.writer = writer;
@@ -90,7 +92,8 @@ final class StagedImport implements AutoCloseable {
   }
 
   private boolean hasLoggedChunks() {
-    return hasLoggedIds || loads.values().stream().anyMatch(load -> load.target() instanceof LoggedLoad);
+    return hasLoggedIds
+        || loads.values().stream().anyMatch(load -> load.target() instanceof LoggedLoad);
   }
 
   /** Stops renewing the lease. */
@@ -131,9 +134,12 @@ final class StagedImport implements AutoCloseable {
         try {
           load.target().add(part);
         } finally {
-          load.lock().unlock(); } } }
- views.addDocument(document);
- }
+          load.lock().unlock();
+        }
+      }
+    }
+    views.addDocument(document);
+  }
 
   private BulkLoad beginLoad(Shard shard) {
     ShardImport part = getPart(shard);
@@ -239,7 +245,7 @@ final class StagedImport implements AutoCloseable {
     loads.values().forEach(load -> load.target().close());
     if (!mayHaveCommitted) {
       views.discard();
- parts.values().forEach(ShardImport::discard);
+      parts.values().forEach(ShardImport::discard);
       if (hasLoggedChunks()) {
         deleteLoggedChunks();
       }

@@ -1,10 +1,10 @@
 package io.docfed.mediator.search;
 
-import io.docfed.mediator.load.ViewImport;
-import io.docfed.model.Deadline;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.RowCopies;
+import io.docfed.mediator.load.ViewImport;
 import io.docfed.mediator.read.ItemAggregation;
+import io.docfed.model.Deadline;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;

@@ -44,7 +44,8 @@ class StagedImportTest {
     ShardWriter writer = new StagingShards(federation);
 
     try (StagedImport staged =
-        new StagedImport(federation, writer, log, "id", ViewImport.NONE, Deadline.createUnlimited())) {
+        new StagedImport(
+            federation, writer, log, "id", ViewImport.NONE, Deadline.createUnlimited())) {
       staged.addDocument(
           new Document(DocumentId.of(1), List.of(List.of(Row.of(0L, 5L)))),
           new Location("orders.csv", 1));
@@ -72,7 +73,8 @@ class StagedImportTest {
             federation,
             writer,
             InMemoryCommitLogs.create(federation),
-            "id", ViewImport.NONE,
+            "id",
+            ViewImport.NONE,
             Deadline.createUnlimited())) {
       var _ = staged.restartPart(federation.getShards().getFirst());
 
@@ -87,7 +89,8 @@ class StagedImportTest {
     Deadline deadline = Deadline.createUnlimited();
     IdRange ids = IdRange.closed(DocumentId.of(1), DocumentId.of(1));
 
-    try (StagedImport staged = new StagedImport(federation, shards, shards.log, "id", ViewImport.NONE, deadline)) {
+    try (StagedImport staged =
+        new StagedImport(federation, shards, shards.log, "id", ViewImport.NONE, deadline)) {
       staged.addDocument(
           new Document(DocumentId.of(1), List.of(List.of(Row.of(0L, 5L)))),
           new Location("orders.csv", 1));

@@ -35,8 +35,8 @@ public record StoreConfig(
 
   /**
    * Set only for the store of a materialized view, whose positions are finer than commit numbers.
-   * An imported document's {@code _version} is its position divided by this. The value is no scalar,
-   * so no federation file can set it.
+   * An imported document's {@code _version} is its position divided by this. The value is no
+   * scalar, so no federation file can set it.
    */
   public record PositionsPerCommit(int count) {
     public static final String KEY = "positions_per_commit";

@@ -190,7 +190,11 @@ final class ViewBuilder {
             StoreConfig.EMBEDDED_TYPE,
             indexes.stream().filter(index -> !derivesIndexes || index.size() > 1).toList(),
             List.of(),
-            Map.of(StoreConfig.DERIVE_INDEXES, derivesIndexes, StoreConfig.PositionsPerCommit.KEY, new StoreConfig.PositionsPerCommit(MaterializedView.POSITIONS_PER_COMMIT)));
+            Map.of(
+                StoreConfig.DERIVE_INDEXES,
+                derivesIndexes,
+                StoreConfig.PositionsPerCommit.KEY,
+                new StoreConfig.PositionsPerCommit(MaterializedView.POSITIONS_PER_COMMIT)));
     return new MaterializedView(
         name,
         new Schema(

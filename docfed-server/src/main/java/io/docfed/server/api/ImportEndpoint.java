@@ -27,7 +27,9 @@ public final class ImportEndpoint {
 
   private final Supplier<Mediator> mediator;
 
-  /** An import bounds its own memory, outside the budget of requests. Small ones pass a large one. */
+  /**
+   * An import bounds its own memory, outside the budget of requests. Small ones pass a large one.
+   */
   private static final int MAX_IMPORT_COUNT = 2;
 
   private final Semaphore permit = new Semaphore(MAX_IMPORT_COUNT);
@@ -45,7 +47,8 @@ public final class ImportEndpoint {
   private void importBody(Exchange exchange) throws IOException {
     if (!permit.tryAcquire()) {
       throw new DocfedException(
-          ErrorCode.OVERLOADED, MAX_IMPORT_COUNT + " imports already run on this mediator; retry later");
+          ErrorCode.OVERLOADED,
+          MAX_IMPORT_COUNT + " imports already run on this mediator; retry later");
     }
     try {
       Deadline deadline = exchange.request().start(Duration.ofDays(7).toMillis()).getDeadline();

@@ -34,7 +34,10 @@ final class ChangeMask {
         continue;
       }
       for (int index = Math.max(before.size(), after.size()) - 1; index >= 0; index--) {
-        mask |= Objects.equals(before.get(index), after.get(index)) ? 0 : getFieldBit(change.fragmentIndex(), index);
+        mask |=
+            Objects.equals(before.get(index), after.get(index))
+                ? 0
+                : getFieldBit(change.fragmentIndex(), index);
       }
     }
     return mask;
@@ -44,7 +47,9 @@ final class ChangeMask {
   static int ofSearch(List<Atom> atoms, @Nullable Field orderField) {
     int mask = atoms.isEmpty() ? ANY_INSERT_OR_DELETE : 0;
     if (orderField != null) {
-      mask |= getInsertOrDeleteBit(Schema.HEADER_INDEX) | getFieldBit(Schema.HEADER_INDEX, orderField.index());
+      mask |=
+          getInsertOrDeleteBit(Schema.HEADER_INDEX)
+              | getFieldBit(Schema.HEADER_INDEX, orderField.index());
     }
     for (Atom atom : atoms) {
       mask |= getInsertOrDeleteBit(atom.fragment().index());
@@ -60,6 +65,8 @@ final class ChangeMask {
   }
 
   private static int getFieldBit(int fragmentIndex, int fieldIndex) {
-    return 1 << (FRAGMENT_BIT_COUNT + (fragmentIndex * FRAGMENT_STRIDE + fieldIndex) % (Integer.SIZE - FRAGMENT_BIT_COUNT));
+    return 1
+        << (FRAGMENT_BIT_COUNT
+            + (fragmentIndex * FRAGMENT_STRIDE + fieldIndex) % (Integer.SIZE - FRAGMENT_BIT_COUNT));
   }
 }

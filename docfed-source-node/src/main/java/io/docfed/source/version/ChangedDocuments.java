@@ -1,6 +1,5 @@
 package io.docfed.source.version;
 
-import java.util.function.Consumer;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.change.RowChange;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,12 +73,14 @@ final class ChangedDocuments {
             added.add(member);
           }
         };
-    for (Revision revision = newest; revision != null && isUnseen(revision, minPosition); revision = revision.previous) {
+    for (Revision revision = newest;
+        revision != null && isUnseen(revision, minPosition);
+        revision = revision.previous) {
       revision.forEachMember(range, ids, collector);
     }
     lastSeenSequenceNumber = newest.sequenceNumber;
 
-  IdList.Builder addedIds = new IdList.Builder(added.size());
+    IdList.Builder addedIds = new IdList.Builder(added.size());
     for (Revision revision : added.reversed()) {
       revisionsById.computeIfAbsent(revision.id, _ -> new ArrayList<>(2)).add(revision);
       addedIds.add(revision.id);
@@ -117,7 +119,8 @@ final class ChangedDocuments {
   IdList findAffected(
       List<Atom> atoms, @Nullable Field orderField, @Nullable HeaderPrefilter prefilter) {
     IdList.Builder affected = new IdList.Builder(0);
- int searchMask = prefilter == null ? ChangeMask.ofSearch(atoms, orderField) : ChangeMask.ANY_CHANGE;
+    int searchMask =
+        prefilter == null ? ChangeMask.ofSearch(atoms, orderField) : ChangeMask.ANY_CHANGE;
     for (DocumentId id : Sets.union(revisionsById.keySet(), pending.changesById().keySet())) {
       if (getPendingChanges(id).stream()
               .anyMatch(change -> affects(change, atoms, orderField, prefilter))
@@ -130,12 +133,15 @@ final class ChangedDocuments {
   }
 
   private boolean affects(
-      Revision revision, int searchMask, List<Atom> atoms,
+      Revision revision,
+      int searchMask,
+      List<Atom> atoms,
       @Nullable Field orderField,
       @Nullable HeaderPrefilter prefilter) {
     return !revision.written
         || revision.importPosition > snapshot
-        || ((revision.changeMask & searchMask) != 0 && affects(readRows(revision), atoms, orderField, prefilter));
+        || ((revision.changeMask & searchMask) != 0
+            && affects(readRows(revision), atoms, orderField, prefilter));
   }
 
   private static boolean affects(

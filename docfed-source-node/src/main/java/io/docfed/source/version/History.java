@@ -1,6 +1,5 @@
 package io.docfed.source.version;
 
-import io.docfed.model.id.IdRange;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -8,6 +7,7 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.source.store.HeapBudget;
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The revisions after the oldest readable snapshot. One thread writes, and readers take no lock.
  *
- * <p>A durable history is in the store's journal, and keeps only its newest records in memory. Older revisions are packed into {@link RevisionBlock}s.
+ * <p>A durable history is in the store's journal, and keeps only its newest records in memory.
+ * Older revisions are packed into {@link RevisionBlock}s.
  */
 final class History {
   private static final String REVISION_PREFIX = "revision/";
@@ -43,14 +44,15 @@ final class History {
 
   private final StoreWriter store;
   private final boolean durable;
+
   /** Oldest first. They precede the resident ones, and have no records on the heap. */
   private final Deque<Revision> evictedRevisions = new ArrayDeque<>();
 
   private final Deque<Revision> residentRevisions = new ArrayDeque<>();
   private final TreeSet<Long> importPositions = new TreeSet<>();
   private final HeapBudget.Account residentAccount;
- private long residentBytes;
- private long lastSequenceNumber;
+  private long residentBytes;
+  private long lastSequenceNumber;
   private volatile @Nullable Revision newest;
   private volatile long oldestSnapshot;
   private final AtomicInteger revisionCount = new AtomicInteger();
@@ -73,8 +75,8 @@ final class History {
 
   /** Collects in run the consecutive revisions that form a {@link RevisionGroup}. */
   private void loadRevision(byte[] encoded, List<Revision> run) {
- Revision revision = decodeRevision(encoded);
- revision.encoded = revision.imageKey == null ? encoded : null;
+    Revision revision = decodeRevision(encoded);
+    revision.encoded = revision.imageKey == null ? encoded : null;
     if (!run.isEmpty() && !(canGroup(run.getLast(), 0, null) && canExtendRun(run, revision))) {
       publishRun(run);
     }
@@ -105,7 +107,7 @@ final class History {
                   first.importPosition,
                   new RevisionGroup(ids, first.partIndex, null));
       loaded.written = true;
- loaded.change = null;
+      loaded.change = null;
       publish(loaded);
       evictRows();
       run.clear();
@@ -158,7 +160,7 @@ final class History {
       evictRows();
     }
 
-  publish(revision);
+    publish(revision);
     return revision;
   }
 
@@ -219,7 +221,10 @@ final class History {
       var _ = evictedRevisions.isEmpty() ? removeResident() : evictedRevisions.removeFirst();
       oldestSnapshot = Math.max(oldestSnapshot, revision.position);
       if (durable) {
-        revision.forEachMember(IdRange.ALL, null, member -> journalDeletes.add(formatKey(member.position, member.partIndex)));
+        revision.forEachMember(
+            IdRange.ALL,
+            null,
+            member -> journalDeletes.add(formatKey(member.position, member.partIndex)));
       }
       revisionCount.addAndGet(-revision.getPartCount());
       if (revision.imageKey != null) {
@@ -228,7 +233,7 @@ final class History {
       expiredCount += revision.getPartCount();
     }
 
-  while (!importPositions.isEmpty() && importPositions.getFirst() <= horizon) {
+    while (!importPositions.isEmpty() && importPositions.getFirst() <= horizon) {
       oldestSnapshot = Math.max(oldestSnapshot, importPositions.removeFirst());
       expiredCount++;
     }
@@ -298,7 +303,9 @@ final class History {
       List<Revision> members = new ArrayList<>();
       // The newest revision keeps its identity, and up to half of the bytes stay.
       for (long minBytes = residentBytes / 2;
-          residentBytes > minBytes && residentRevisions.size() > 1 && RevisionBlock.canAppend(members, residentRevisions.getFirst()); ) {
+          residentBytes > minBytes
+              && residentRevisions.size() > 1
+              && RevisionBlock.canAppend(members, residentRevisions.getFirst()); ) {
         members.add(removeResident());
       }
       if (members.isEmpty()) {

@@ -1,11 +1,11 @@
 package io.docfed.source.version;
 
-import io.docfed.model.id.IdList;
-import io.docfed.model.id.IdRange;
-import java.util.function.Consumer;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One change to one document, linked to the revision that was applied before it. */
@@ -48,8 +48,7 @@ final class Revision {
    */
   final @Nullable RevisionGroup group;
 
-  Revision(
-      long position, int partIndex, long importPosition, DocumentChange change) {
+  Revision(long position, int partIndex, long importPosition, DocumentChange change) {
     this.position = position;
     this.partIndex = partIndex;
     this.importPosition = importPosition;
@@ -77,7 +76,6 @@ final class Revision {
     KeySpan keySpan = image == null ? null : image.getKeySpan();
     keySpans = keySpan == null ? null : List.of(keySpan);
     imageKey = image == null ? null : image.getKey();
-    
   }
 
   static Revision ofGroup(long position, long importPosition, RevisionGroup group) {
@@ -107,8 +105,6 @@ final class Revision {
       consumer.accept(this);
     }
   }
-
-  
 
   int getPartCount() {
     return block != null ? block.getSize() : group != null ? group.getIds().size() : 1;

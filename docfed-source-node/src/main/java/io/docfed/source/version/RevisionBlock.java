@@ -65,8 +65,10 @@ final class RevisionBlock {
   }
 
   /** Passes a temporary revision for each selected member to the consumer, the last one first. */
-  void forEachMember(Revision owner, IdRange range, @Nullable IdList selectedIds, Consumer<Revision> consumer) {
-    IdList selected = selectedIds == null ? ids.within(range) : ids.within(range).intersect(selectedIds);
+  void forEachMember(
+      Revision owner, IdRange range, @Nullable IdList selectedIds, Consumer<Revision> consumer) {
+    IdList selected =
+        selectedIds == null ? ids.within(range) : ids.within(range).intersect(selectedIds);
     if (selected.isEmpty()) {
       return;
     }

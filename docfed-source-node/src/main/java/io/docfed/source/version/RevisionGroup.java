@@ -68,7 +68,7 @@ final class RevisionGroup {
               null);
       member.change = changes == null ? null : changes.get(index);
       member.written = changes == null;
- member.sequenceNumber = owner.sequenceNumber;
+      member.sequenceNumber = owner.sequenceNumber;
       consumer.accept(member);
     }
   }

@@ -42,13 +42,12 @@ public final class VersionedStore {
 
   private static final int MAX_CACHED_IMPORT_POSITIONS = 1 << 14;
 
- private final Source source;
+  private final Source source;
   private final Store store;
   private final History history;
   private final List<Long> pinnedSnapshots = new ArrayList<>();
 
   /** A cache of the results of {@link #findImportPosition} since the newest import. */
-
   private final Map<DocumentId, Long> importPositionsById = new HashMap<>();
 
   private volatile long position;
@@ -75,7 +74,7 @@ public final class VersionedStore {
     this.source = source;
     this.store = store;
     this.history = history;
- position = store.getPosition();
+    position = store.getPosition();
   }
 
   /** Returns the last commit that was applied completely. */
@@ -331,9 +330,9 @@ public final class VersionedStore {
       return 0;
     }
     if (importPositionsById.size() >= MAX_CACHED_IMPORT_POSITIONS) {
- importPositionsById.clear();
- }
- return importPositionsById.computeIfAbsent(id, this::findImportPosition);
+      importPositionsById.clear();
+    }
+    return importPositionsById.computeIfAbsent(id, this::findImportPosition);
   }
 
   /**

@@ -1,8 +1,5 @@
 package io.docfed.source.version;
 
-import io.docfed.source.store.HeapBudget;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +22,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.HeapBudget;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.Orders;
 import java.util.ArrayList;
@@ -36,6 +34,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionedStoreTest {
   private static final Source SOURCE = Orders.createSource(1);
@@ -47,18 +47,19 @@ class VersionedStoreTest {
   private VersionedStore versions;
   private boolean isDurable;
   private boolean writing;
- private long residentBytes = 1 << 20;
+  private long residentBytes = 1 << 20;
 
   private void openStore(boolean durable) {
     isDurable = durable;
     store = new MemoryStore();
     versions = openVersions(durable);
- statesBySnapshot.clear();
+    statesBySnapshot.clear();
     statesBySnapshot.add(store.copy());
   }
 
   private VersionedStore openVersions(boolean durable) {
-    return new VersionedStore(SOURCE, store, new History(store, durable, new HeapBudget(residentBytes)));
+    return new VersionedStore(
+        SOURCE, store, new History(store, durable, new HeapBudget(residentBytes)));
   }
 
   private void commitImport(List<Document> documents) {
@@ -197,9 +198,9 @@ class VersionedStoreTest {
   }
 
   @ParameterizedTest
- @ValueSource(longs = {1 << 20, 4000, 1})
- void everySnapshotIsExactWhileCommitsAreAppliedDuringReads(long maxResidentBytes) {
- residentBytes = maxResidentBytes;
+  @ValueSource(longs = {1 << 20, 4000, 1})
+  void everySnapshotIsExactWhileCommitsAreAppliedDuringReads(long maxResidentBytes) {
+    residentBytes = maxResidentBytes;
     for (int round = 0; round < 300; round++) {
       boolean durable = round % 2 == 0;
       openStore(durable);
@@ -220,7 +221,8 @@ class VersionedStoreTest {
         if (random.nextInt(8) == 0) {
           commitManyDocuments();
         }
-        if (durable && random.nextInt(20) == 0) { versions = openVersions(true);
+        if (durable && random.nextInt(20) == 0) {
+          versions = openVersions(true);
         }
         int age = random.nextInt(Math.min(statesBySnapshot.size(), 1 << random.nextInt(8)));
         assertReadsSnapshot(orders.drawSubquery(), statesBySnapshot.size() - 1 - age);
@@ -240,7 +242,9 @@ class VersionedStoreTest {
 
     versions.expire(horizon);
 
-    assertThat(versions.getRevisionCount()).isLessThan(revisionCount).isEqualTo(openVersions(true).getRevisionCount());
+    assertThat(versions.getRevisionCount())
+        .isLessThan(revisionCount)
+        .isEqualTo(openVersions(true).getRevisionCount());
     for (int snapshot = horizon; snapshot < statesBySnapshot.size(); snapshot++) {
       assertReadsSnapshot(orders.drawSubquery(), snapshot);
     }

@@ -1,8 +1,8 @@
 package io.docfed.store.embedded;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -37,7 +37,10 @@ public final class EmbeddedStoreProvider implements StoreProvider {
   }
 
   private static void checkOptions(Shard shard) {
-    Map<String, Object> options = Maps.filterValues(shard.source().store().options(), value -> !(value instanceof StoreConfig.PositionsPerCommit));
+    Map<String, Object> options =
+        Maps.filterValues(
+            shard.source().store().options(),
+            value -> !(value instanceof StoreConfig.PositionsPerCommit));
     if (!Set.of(StoreConfig.DERIVE_INDEXES).containsAll(options.keySet())
         || !(options.getOrDefault(StoreConfig.DERIVE_INDEXES, true) instanceof Boolean)) {
       throw new DocfedException(

@@ -42,7 +42,11 @@ record SegmentDirectory(
   }
 
   Segment openSegment(Path file, long importPosition) throws IOException {
-    return Segment.open(file, schema.schema(), new Segment.Attachment(importPosition, schema.toCommitNumber(importPosition)), validator);
+    return Segment.open(
+        file,
+        schema.schema(),
+        new Segment.Attachment(importPosition, schema.toCommitNumber(importPosition)),
+        validator);
   }
 
   /** Opens the files. The caller releases the segments. */

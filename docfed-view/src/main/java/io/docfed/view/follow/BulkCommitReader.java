@@ -1,5 +1,7 @@
 package io.docfed.view.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
@@ -18,11 +20,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Turns the commits that do not list their documents into updates of slices, with work that follows
- * the size of the commit. Where that would take longer than a build, a slice drops the range instead.
+ * the size of the commit. Where that would take longer than a build, a slice drops the range
+ * instead.
  */
 final class BulkCommitReader {
   /** A capture's rows get this part of the budget of one document's. */
@@ -47,7 +49,10 @@ final class BulkCommitReader {
 
     UnstagedIds(Slice slice, Commit.Import imported) {
       staged = slice.getImports().findStaged(imported.importId());
-      ranges = IdRanges.subtract(slice.getRange().intersect(imported.idBounds()), staged == null ? List.of() : List.of(staged.range()));
+      ranges =
+          IdRanges.subtract(
+              slice.getRange().intersect(imported.idBounds()),
+              staged == null ? List.of() : List.of(staged.range()));
     }
 
     void addIds(IdList importedIds) {
@@ -55,17 +60,21 @@ final class BulkCommitReader {
         IdList own = importedIds.within(range);
         if (!own.isEmpty()) {
           bounds = bounds == null ? own.getRange() : bounds.span(own.getRange());
-          own.limit(Math.max(0, settings.getMaxGapCount() + 1 - ids.size()), false).forEach(ids::add);
+          own.limit(Math.max(0, settings.getMaxGapCount() + 1 - ids.size()), false)
+              .forEach(ids::add);
         }
       }
     }
   }
 
-  Map<SliceWriter, SliceUpdate> readImport(List<SliceWriter> writers, Commit.Import imported, Deadline deadline) {
-    Map<SliceWriter, UnstagedIds> unstaged = Maps.toMap(writers, writer -> new UnstagedIds(writer.getSlice(), imported));
+  Map<SliceWriter, SliceUpdate> readImport(
+      List<SliceWriter> writers, Commit.Import imported, Deadline deadline) {
+    Map<SliceWriter, UnstagedIds> unstaged =
+        Maps.toMap(writers, writer -> new UnstagedIds(writer.getSlice(), imported));
     boolean knowsIds =
         unstaged.values().stream().allMatch(own -> own.ranges.isEmpty())
-            || ImportedIds.tryReadIds(log, imported, deadline, ids -> unstaged.values().forEach(own -> own.addIds(ids)));
+            || ImportedIds.tryReadIds(
+                log, imported, deadline, ids -> unstaged.values().forEach(own -> own.addIds(ids)));
     Map<SliceWriter, SliceUpdate> updates = new HashMap<>();
     unstaged.forEach(
         (writer, own) -> {
@@ -94,24 +103,34 @@ final class BulkCommitReader {
         if (!slice.getRange().contains(id)) {
           continue;
         }
-        if (!change.change().rows().stream().allMatch(row -> budget.tryAddRow(requireNonNull(row.after() != null ? row.after() : row.before())))) {
+        if (!change.change().rows().stream()
+            .allMatch(
+                row ->
+                    budget.tryAddRow(
+                        requireNonNull(row.after() != null ? row.after() : row.before())))) {
           writers.forEach(any -> dropRange(any, capture.idBounds(), capture));
           return Map.of();
         }
         documentUpdates.addChange(
             updatesByWriter
                 .computeIfAbsent(writer, _ -> new LinkedHashMap<>())
-                .computeIfAbsent(id, _ -> documentUpdates.createUpdate(slice.getView(), id, capture, DocumentUpdate.Kind.BULK_PART)),
+                .computeIfAbsent(
+                    id,
+                    _ ->
+                        documentUpdates.createUpdate(
+                            slice.getView(), id, capture, DocumentUpdate.Kind.BULK_PART)),
             change);
       }
     }
     Map<SliceWriter, SliceUpdate> updates = new HashMap<>();
     updatesByWriter.forEach(
         (writer, updatesById) -> {
-          if (updatesById.values().stream().filter(DocumentUpdate::needsFetch).count() > settings.getMaxGapCount()) {
+          if (updatesById.values().stream().filter(DocumentUpdate::needsFetch).count()
+              > settings.getMaxGapCount()) {
             dropRange(writer, IdList.copyOf(updatesById.keySet()).getRange(), capture);
           } else {
-            updates.put(writer, new SliceUpdate.Documents(capture.position(), updatesById.values()));
+            updates.put(
+                writer, new SliceUpdate.Documents(capture.position(), updatesById.values()));
           }
         });
     return updates;
@@ -120,6 +139,9 @@ final class BulkCommitReader {
   static void dropRange(SliceWriter writer, IdRange ids, Commit commit) {
     Slice slice = writer.getSlice();
     slice.runOrDiscard(
-        () -> slice.dropRange(ids, "commit " + commit.getNumber() + " changed too many or unlisted ids in " + ids));
+        () ->
+            slice.dropRange(
+                ids,
+                "commit " + commit.getNumber() + " changed too many or unlisted ids in " + ids));
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
-import io.docfed.commitlog.LogPosition;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.MaterializedView;
@@ -40,7 +39,9 @@ final class DocumentUpdate {
     BULK_PART;
 
     static Kind of(Commit.Amendment amendment) {
-      return amendment.isChunked() ? LARGE_CHANGE : amendment.info().kind() == AmendmentInfo.Kind.CREATE ? CREATION : CHANGE;
+      return amendment.isChunked()
+          ? LARGE_CHANGE
+          : amendment.info().kind() == AmendmentInfo.Kind.CREATE ? CREATION : CHANGE;
     }
   }
 
@@ -53,8 +54,8 @@ final class DocumentUpdate {
 
   private final MaterializedView view;
   private final DocumentId id;
- private final long commitNumber;
- private final Kind kind;
+  private final long commitNumber;
+  private final Kind kind;
 
   private final Map<ItemKey, RowChange> itemChanges = new LinkedHashMap<>();
   private final List<StoredAggregate.Value> aggregateDeltas;
@@ -69,13 +70,16 @@ final class DocumentUpdate {
   DocumentUpdate(
       Federation federation,
       MaterializedView view,
-      DocumentId id, long commitNumber, Kind kind, boolean mayOmitHeader) {
+      DocumentId id,
+      long commitNumber,
+      Kind kind,
+      boolean mayOmitHeader) {
     this.federation = federation;
     this.mayOmitHeader = mayOmitHeader;
     this.view = view;
     this.id = id;
- this.commitNumber = commitNumber;
- this.kind = kind;
+    this.commitNumber = commitNumber;
+    this.kind = kind;
 
     aggregateDeltas =
         new ArrayList<>(Collections.nCopies(view.aggregates().size(), StoredAggregate.Value.EMPTY));
@@ -83,7 +87,7 @@ final class DocumentUpdate {
 
   DocumentId getId() {
     return id;
- }
+  }
 
   void addChanges(Source source, List<RowChange> changes) {
     boolean isExcluded = view.excludedPartitions().contains(source);
@@ -91,7 +95,7 @@ final class DocumentUpdate {
       Fragment fragment = view.schema().getFragment(change.fragmentIndex());
       needsFetch |= source.isLive() && mayHaveDuplicate(source, fragment, change);
       needsFetch |= kind == Kind.BULK_PART && fragment.isHeader() && change.before() == null;
- if (isExcluded) {
+      if (isExcluded) {
         leavesExcludedPartition |= fragment.isHeader() && change.after() == null;
       } else if (!fragment.isHeader()) {
         testFilter(change);
@@ -143,7 +147,9 @@ final class DocumentUpdate {
     }
   }
 
-  /** Returns whether the document must be fetched again, because its changes are ambiguous or large. */
+  /**
+   * Returns whether the document must be fetched again, because its changes are ambiguous or large.
+   */
   boolean needsFetch() {
     return needsFetch || kind == Kind.LARGE_CHANGE;
   }

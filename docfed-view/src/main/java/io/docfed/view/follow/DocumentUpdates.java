@@ -19,10 +19,12 @@ final class DocumentUpdates {
   DocumentUpdates(Federation federation) {
     this.federation = federation;
     hasLiveSource = !federation.listLiveSources().isEmpty();
-    sourcesByShard = federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::source));
+    sourcesByShard =
+        federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::source));
   }
 
-  DocumentUpdate createUpdate(MaterializedView view, DocumentId id, Commit commit, DocumentUpdate.Kind kind) {
+  DocumentUpdate createUpdate(
+      MaterializedView view, DocumentId id, Commit commit, DocumentUpdate.Kind kind) {
     return new DocumentUpdate(federation, view, id, commit.getNumber(), kind, hasLiveSource);
   }
 

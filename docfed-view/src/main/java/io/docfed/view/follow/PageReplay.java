@@ -1,8 +1,6 @@
 package io.docfed.view.follow;
 
 import com.google.common.collect.Maps;
-import io.docfed.model.id.DocumentId;
-import io.docfed.view.build.BuildSettings;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -10,9 +8,9 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
-import io.docfed.model.catalog.Shard;
-import io.docfed.model.catalog.Source;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
+import io.docfed.view.build.BuildSettings;
 import io.docfed.view.storage.IdRanges;
 import io.docfed.view.storage.Slice;
 import java.util.ArrayList;
@@ -20,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Reads pages of the commit log, and applies them to slices. Each commit is decoded once. */
 final class PageReplay {
@@ -46,7 +43,8 @@ final class PageReplay {
    * Reads the next page, and applies it to the slices that {@code writers} returns by then, except
    * any for which the page may lack commits.
    */
-  CommitPage replayPage(Supplier<List<SliceWriter>> writers, IdRange range, LogPosition after, Deadline deadline) {
+  CommitPage replayPage(
+      Supplier<List<SliceWriter>> writers, IdRange range, LogPosition after, Deadline deadline) {
     CommitPage page = log.readRangeCommits(range, after, deadline);
     List<SliceWriter> receivers =
         writers.get().stream()
@@ -58,21 +56,30 @@ final class PageReplay {
     Map<SliceWriter, List<SliceUpdate>> updates = new HashMap<>();
     for (Commit commit : page.commits()) {
       readUpdates(receivers, commit, deadline)
-          .forEach((writer, update) -> updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(update));
+          .forEach(
+              (writer, update) ->
+                  updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(update));
     }
     for (SliceWriter writer : receivers) {
-      writer.getSlice().runOrDiscard(() -> writer.applyUpdates(updates.getOrDefault(writer, List.of()), page.position()));
+      writer
+          .getSlice()
+          .runOrDiscard(
+              () -> writer.applyUpdates(updates.getOrDefault(writer, List.of()), page.position()));
     }
     return page;
   }
 
-  private Map<SliceWriter, SliceUpdate> readUpdates(List<SliceWriter> writers, Commit commit, Deadline deadline) {
+  private Map<SliceWriter, SliceUpdate> readUpdates(
+      List<SliceWriter> writers, Commit commit, Deadline deadline) {
     return switch (commit) {
       // A slice outside the bounds may have staged that it gets no document.
-      case Commit.Import imported -> bulkCommits.readImport(listAffected(writers, IdRange.ALL, commit), imported, deadline);
-      case Commit.BulkCapture capture -> bulkCommits.readCapture(listAffected(writers, capture.idBounds(), commit), capture);
+      case Commit.Import imported ->
+          bulkCommits.readImport(listAffected(writers, IdRange.ALL, commit), imported, deadline);
+      case Commit.BulkCapture capture ->
+          bulkCommits.readCapture(listAffected(writers, capture.idBounds(), commit), capture);
       case Commit.Baseline baseline -> {
-        listAffected(writers, baseline.idBounds(), commit).forEach(writer -> BulkCommitReader.dropRange(writer, baseline.idBounds(), commit));
+        listAffected(writers, baseline.idBounds(), commit)
+            .forEach(writer -> BulkCommitReader.dropRange(writer, baseline.idBounds(), commit));
         yield Map.of();
       }
       case Commit.DocumentChanges _ -> readAmendments(writers, commit);
@@ -88,7 +95,9 @@ final class PageReplay {
       for (SliceWriter writer : writers) {
         Slice slice = writer.getSlice();
         if (slice.getRange().contains(id) && lacksCommit(slice, commit)) {
-          collected.add(documentUpdates.createUpdate(slice.getView(), id, commit, DocumentUpdate.Kind.of(amendment)));
+          collected.add(
+              documentUpdates.createUpdate(
+                  slice.getView(), id, commit, DocumentUpdate.Kind.of(amendment)));
           updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(collected.getLast());
         }
       }
@@ -101,9 +110,13 @@ final class PageReplay {
     return Maps.transformValues(updates, own -> new SliceUpdate.Documents(commit.position(), own));
   }
 
-  private static List<SliceWriter> listAffected(List<SliceWriter> writers, IdRange ids, Commit commit) {
+  private static List<SliceWriter> listAffected(
+      List<SliceWriter> writers, IdRange ids, Commit commit) {
     return writers.stream()
-        .filter(writer -> lacksCommit(writer.getSlice(), commit) && IdRanges.overlap(writer.getSlice().getRange(), ids))
+        .filter(
+            writer ->
+                lacksCommit(writer.getSlice(), commit)
+                    && IdRanges.overlap(writer.getSlice().getRange(), ids))
         .toList();
   }
 

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 sealed interface SliceUpdate {
   LogPosition position();
 
-  record Documents(LogPosition position, Collection<DocumentUpdate> updates) implements SliceUpdate {}
+  record Documents(LogPosition position, Collection<DocumentUpdate> updates)
+      implements SliceUpdate {}
 
   /**
    * The documents of an import.
    *
    * @param unstagedIds those that the slice must fetch
    */
-  record Import(LogPosition position, SliceImports.@Nullable Staged staged, IdList unstagedIds) implements SliceUpdate {}
+  record Import(LogPosition position, SliceImports.@Nullable Staged staged, IdList unstagedIds)
+      implements SliceUpdate {}
 }

@@ -1,8 +1,5 @@
 package io.docfed.view.follow;
 
-import io.docfed.view.build.BuildSettings;
-import io.docfed.view.storage.SliceImports;
-import java.util.Collection;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -24,17 +21,19 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.view.build.BuildSettings;
 import io.docfed.view.storage.Slice;
+import io.docfed.view.storage.SliceImports;
 import io.docfed.view.storage.SliceState;
 import io.docfed.view.storage.ViewFingerprints;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,11 +63,11 @@ final class SliceWriter {
   private final Map<DocumentId, Row> batchHeaders = new HashMap<>();
   private final List<SliceState.Gap> batchGaps = new ArrayList<>();
 
-  SliceWriter(Federation federation, Slice slice, BuildSettings settings) { this.slice = slice;
- this.settings = settings;
+  SliceWriter(Federation federation, Slice slice, BuildSettings settings) {
+    this.slice = slice;
+    this.settings = settings;
     view = slice.getView();
-    creationListsAllRows =
-        !ViewFingerprints.mayReadOrphanRows(federation, view);
+    creationListsAllRows = !ViewFingerprints.mayReadOrphanRows(federation, view);
     SliceState state = slice.getState();
     state.openGaps().keySet().forEach(id -> lastCommitsByGap.put(id, state.position().number()));
   }
@@ -85,7 +84,8 @@ final class SliceWriter {
     }
     for (SliceUpdate update : updates) {
       switch (update) {
-        case SliceUpdate.Documents documents -> applyCommit(documents.updates(), update.position(), position);
+        case SliceUpdate.Documents documents ->
+            applyCommit(documents.updates(), update.position(), position);
         case SliceUpdate.Import imported -> applyImport(imported, position);
       }
       position = update.position();
@@ -97,11 +97,14 @@ final class SliceWriter {
   private void applyImport(SliceUpdate.Import imported, LogPosition previous) {
     SliceImports.Staged staged = imported.staged();
     IdList stagedIds = staged == null ? IdList.EMPTY : staged.ids();
-    IdList gapIds = staged == null ? imported.unstagedIds() : imported.unstagedIds().union(staged.omittedIds());
+    IdList gapIds =
+        staged == null ? imported.unstagedIds() : imported.unstagedIds().union(staged.omittedIds());
     long number = imported.position().number();
     List<SliceState.Gap> gaps = openGaps(gapIds, number);
     // The store must lack the document of an open gap, which an earlier one with its id has left.
-    if (staged != null && !stagedIds.isEmpty() && lastCommitsByGap.keySet().stream().noneMatch(stagedIds::contains)) {
+    if (staged != null
+        && !stagedIds.isEmpty()
+        && lastCommitsByGap.keySet().stream().noneMatch(stagedIds::contains)) {
       flushBatch(previous);
       if (slice.tryAttachImport(staged, imported.position(), gaps)) {
         return;
@@ -110,7 +113,11 @@ final class SliceWriter {
     if (staged != null) {
       slice.getImports().discardStaged(staged.importId());
     }
-    checkState(stagedIds.size() <= settings.getMaxGapCount(), "the %s staged documents of commit %s cannot be attached", stagedIds.size(), number);
+    checkState(
+        stagedIds.size() <= settings.getMaxGapCount(),
+        "the %s staged documents of commit %s cannot be attached",
+        stagedIds.size(),
+        number);
     batchGaps.addAll(gaps);
     batchGaps.addAll(openGaps(stagedIds, number));
   }
@@ -127,9 +134,10 @@ final class SliceWriter {
   }
 
   /** Applies the updates of one commit as one version, so that no search sees only some. */
-  private void applyCommit(Collection<DocumentUpdate> updates, LogPosition position, LogPosition previous) {
+  private void applyCommit(
+      Collection<DocumentUpdate> updates, LogPosition position, LogPosition previous) {
 
-  long number = position.number();
+    long number = position.number();
     List<DocumentChange> changes = new ArrayList<>();
     List<SliceState.Gap> gaps = new ArrayList<>();
     List<DocumentId> deletedIds = new ArrayList<>();
@@ -166,7 +174,9 @@ final class SliceWriter {
     }
   }
 
-  private DocumentChange computeChange(DocumentUpdate update, @Nullable Row storedHeader, long number) { DocumentId id = update.getId();
+  private DocumentChange computeChange(
+      DocumentUpdate update, @Nullable Row storedHeader, long number) {
+    DocumentId id = update.getId();
     List<RowChange> changes = update.listChanges(storedHeader);
     batchHeaders.put(id, requireNonNull(changes.getLast().after()));
     if (update.mayStopMatchingFilter()) {
@@ -239,7 +249,7 @@ final class SliceWriter {
       }
     }
     slice.expireGaps();
- slice.getImports().discardExpired();
+    slice.getImports().discardExpired();
   }
 
   private @Nullable Row readHeader(DocumentId id) {

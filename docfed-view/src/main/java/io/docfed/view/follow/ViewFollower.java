@@ -1,6 +1,5 @@
 package io.docfed.view.follow;
 
-import io.docfed.view.build.BuildSettings;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -9,6 +8,7 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.id.IdRange;
+import io.docfed.view.build.BuildSettings;
 import io.docfed.view.storage.Slice;
 import java.time.Duration;
 import java.util.Comparator;
@@ -47,8 +47,8 @@ public final class ViewFollower {
   /** The end of the last page that {@link #headerWrites} has received. */
   private @Nullable LogPosition trackedPosition;
 
-  
-  public ViewFollower(Federation federation, CommitLog log, BuildSettings settings, Deadline lifetime) {
+  public ViewFollower(
+      Federation federation, CommitLog log, BuildSettings settings, Deadline lifetime) {
     this.log = log;
     this.lifetime = lifetime;
     headerWrites = new HeaderWriteTracker(federation);

@@ -47,7 +47,8 @@ public final class ImportStager implements AutoCloseable {
   private final Map<Key, Session> sessions = new ConcurrentHashMap<>();
 
   /** Building a segment would pin the carrier of a virtual thread for seconds. */
-  private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("view-import-", 0).factory());
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("view-import-", 0).factory());
 
   private record Key(String importId, String viewName) {}
 
@@ -85,7 +86,10 @@ public final class ImportStager implements AutoCloseable {
     if (view == null || !view.getDefinition().describeContent().equals(message.content())) {
       throw createRefusal("this process has another definition of view " + message.viewName());
     }
-    Session session = message.sequenceNumber() == 0 ? sessions.computeIfAbsent(key, _ -> new Session(key, view)) : sessions.get(key);
+    Session session =
+        message.sequenceNumber() == 0
+            ? sessions.computeIfAbsent(key, _ -> new Session(key, view))
+            : sessions.get(key);
     if (session == null) {
       throw createRefusal("this process has no earlier message of import " + message.importId());
     }
@@ -134,7 +138,8 @@ public final class ImportStager implements AutoCloseable {
 
     Session(Key key, StoredView view) {
       this.key = key;
-      decoder = new DocumentDecoder(view.getDefinition().schema(), view.getDefinition().source(), this);
+      decoder =
+          new DocumentDecoder(view.getDefinition().schema(), view.getDefinition().source(), this);
       long storedCount = 0;
       for (Slice slice : view.listSlices()) {
         SliceImports.Load load = slice.getImports().tryBeginLoad(key.importId());
@@ -143,14 +148,18 @@ public final class ImportStager implements AutoCloseable {
           storedCount += (long) slice.getStatistics().getDocumentCount();
         }
       }
-      remainingDocumentCount = Math.clamp(MAX_GROWTH_FACTOR * storedCount, settings.getMaxGapCount(), MAX_DOCUMENT_COUNT);
+      remainingDocumentCount =
+          Math.clamp(
+              MAX_GROWTH_FACTOR * storedCount, settings.getMaxGapCount(), MAX_DOCUMENT_COUNT);
     }
 
     synchronized void addMessage(StagingMessage message) {
       boolean continues = false;
       try {
         if (message.sequenceNumber() != nextSequenceNumber++) {
-          throw createRefusal("message %d of import %s is out of sequence".formatted(message.sequenceNumber(), key.importId()));
+          throw createRefusal(
+              "message %d of import %s is out of sequence"
+                  .formatted(message.sequenceNumber(), key.importId()));
         }
         expiry = Deadline.after(IDLE_TIMEOUT);
         decoder.readChunk(message.documents());
@@ -158,7 +167,8 @@ public final class ImportStager implements AutoCloseable {
         continues = omittedIds == null;
         if (omittedIds != null) {
           var _ = decoder.finish();
-          parts.forEach(part -> part.load().finish(message.range(), omittedIds.within(part.range())));
+          parts.forEach(
+              part -> part.load().finish(message.range(), omittedIds.within(part.range())));
         }
       } finally {
         if (!continues) {
@@ -170,7 +180,8 @@ public final class ImportStager implements AutoCloseable {
     @Override
     public void add(Document document) {
       if (remainingDocumentCount-- == 0) {
-        throw createRefusal("import " + key.importId() + " is built as new slices, because of its size");
+        throw createRefusal(
+            "import " + key.importId() + " is built as new slices, because of its size");
       }
       for (Part part : parts) {
         if (part.range().contains(document.id())) {

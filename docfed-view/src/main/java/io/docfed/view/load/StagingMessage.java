@@ -16,7 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param omittedIds in the last message, the documents that were too large to send. Else null
  */
 public record StagingMessage(
-    String importId, String viewName, String content, IdRange range, int sequenceNumber, byte[] documents, @Nullable IdList omittedIds) {
+    String importId,
+    String viewName,
+    String content,
+    IdRange range,
+    int sequenceNumber,
+    byte[] documents,
+    @Nullable IdList omittedIds) {
   static final int METHOD = 303;
 
   /** Request: an import id. */
@@ -37,7 +43,12 @@ public record StagingMessage(
 
   static StagingMessage read(ByteReader input) {
     return new StagingMessage(
-        input.readString(), input.readString(), input.readString(), IdRange.read(input), input.readVarInt(), input.readByteArray(),
+        input.readString(),
+        input.readString(),
+        input.readString(),
+        IdRange.read(input),
+        input.readVarInt(),
+        input.readByteArray(),
         input.readBoolean() ? IdList.read(input) : null);
   }
 }

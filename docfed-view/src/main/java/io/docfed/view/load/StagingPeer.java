@@ -17,14 +17,20 @@ public record StagingPeer(Peer peer) implements ViewUpload.Receiver {
     boolean isOnlyMessage = message.sequenceNumber() == 0 && message.omittedIds() != null;
     var _ =
         peer.call(
-            isOnlyMessage ? TrafficClass.INTERACTIVE : TrafficClass.BULK, StagingMessage.METHOD, Codecs.encode(message::write), Deadline.after(timeout));
+            isOnlyMessage ? TrafficClass.INTERACTIVE : TrafficClass.BULK,
+            StagingMessage.METHOD,
+            Codecs.encode(message::write),
+            Deadline.after(timeout));
   }
 
   public void discardImport(String importId) {
     try {
       var _ =
           peer.call(
-              TrafficClass.INTERACTIVE, StagingMessage.DISCARD_METHOD, Codecs.encode(output -> output.writeString(importId)), Deadline.after(DISCARD_TIMEOUT));
+              TrafficClass.INTERACTIVE,
+              StagingMessage.DISCARD_METHOD,
+              Codecs.encode(output -> output.writeString(importId)),
+              Deadline.after(DISCARD_TIMEOUT));
     } catch (DocfedException _) {
       // The process deletes the staged documents when they expire, or when it restarts.
     }

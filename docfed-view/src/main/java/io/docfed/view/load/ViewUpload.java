@@ -52,7 +52,8 @@ public final class ViewUpload {
   private int sequenceNumber;
   private long documentCount;
 
-  public ViewUpload(String importId, MaterializedView view, IdRange range, List<? extends Receiver> receivers) {
+  public ViewUpload(
+      String importId, MaterializedView view, IdRange range, List<? extends Receiver> receivers) {
     this.importId = importId;
     this.view = view;
     this.range = range;
@@ -64,11 +65,15 @@ public final class ViewUpload {
     Atom filter = view.filter();
     if (receivers.isEmpty()
         || (filter != null && !Iterables.any(document.getRows(filter.fragment()), filter::matches))
-        || view.excludedPartitions().stream().anyMatch(partition -> FieldFilter.matchesAll(partition.getHeaderSelection(), document.getHeader()))) {
+        || view.excludedPartitions().stream()
+            .anyMatch(
+                partition ->
+                    FieldFilter.matchesAll(partition.getHeaderSelection(), document.getHeader()))) {
       return;
     }
     Document stored = view.createStoredDocument(document);
-    long byteCount = stored.rowsByFragment().stream().flatMap(List::stream).mapToLong(Row::estimateBytes).sum();
+    long byteCount =
+        stored.rowsByFragment().stream().flatMap(List::stream).mapToLong(Row::estimateBytes).sum();
     synchronized (this) {
       if (byteCount > MAX_DOCUMENT_BYTES) {
         omittedIds.add(stored.id());
@@ -102,9 +107,18 @@ public final class ViewUpload {
     pendingCalls.forEach(CompletableFuture::join);
     pendingCalls.clear();
     StagingMessage message =
-        new StagingMessage(importId, view.name(), view.describeContent(), range, sequenceNumber++, chunk, lastOmittedIds);
+        new StagingMessage(
+            importId,
+            view.name(),
+            view.describeContent(),
+            range,
+            sequenceNumber++,
+            chunk,
+            lastOmittedIds);
     for (Receiver receiver : receivers) {
-      pendingCalls.add(CompletableFuture.runAsync(() -> sendMessage(receiver, message, timeout), Thread::startVirtualThread));
+      pendingCalls.add(
+          CompletableFuture.runAsync(
+              () -> sendMessage(receiver, message, timeout), Thread::startVirtualThread));
     }
   }
 
@@ -112,7 +126,8 @@ public final class ViewUpload {
     try {
       receiver.sendMessage(message, timeout);
     } catch (DocfedException e) {
-      LOG.debug("{} does not stage import {} for view {}: {}", receiver, importId, view, e.getMessage());
+      LOG.debug(
+          "{} does not stage import {} for view {}: {}", receiver, importId, view, e.getMessage());
       receivers.remove(receiver);
     }
   }

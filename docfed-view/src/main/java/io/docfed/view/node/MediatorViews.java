@@ -1,7 +1,7 @@
 package io.docfed.view.node;
 
-import io.docfed.mediator.load.ViewImport;
 import com.sun.management.OperatingSystemMXBean;
+import io.docfed.mediator.load.ViewImport;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
@@ -43,7 +43,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   private final ViewHost host;
   private final List<MaterializedView> remoteViews;
   private final List<Peer> peers;
- private final ViewImportClient importClient;
+  private final ViewImportClient importClient;
   private final Map<Peer, Optional<ViewHostStatus>> statuses = new ConcurrentHashMap<>();
   private final Map<String, List<ViewShard>> shardsByView = new ConcurrentHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
@@ -86,7 +86,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
             settings.withMaxByteCount(maxByteCount),
             previous == null ? null : previous.host);
     importClient = new ViewImportClient(federation, topology, transport, environment.log());
- peers = topology.getNodes(Topology.Role.VIEW).stream().map(transport::connect).toList();
+    peers = topology.getNodes(Topology.Role.VIEW).stream().map(transport::connect).toList();
     for (MaterializedView view : localViews) {
       replicas.add(
           new Replica(

@@ -1,6 +1,5 @@
 package io.docfed.view.node;
 
-import io.docfed.view.load.ImportStager;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -31,6 +30,7 @@ import io.docfed.view.build.SourceCalls;
 import io.docfed.view.build.ViewEnvironment;
 import io.docfed.view.follow.GapFiller;
 import io.docfed.view.follow.ViewFollower;
+import io.docfed.view.load.ImportStager;
 import io.docfed.view.storage.IdRanges;
 import io.docfed.view.storage.Slice;
 import io.docfed.view.storage.StoredView;
@@ -84,7 +84,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private final ViewFollower follower;
   private final GapFiller gapFiller;
   private final BuildScheduler scheduler;
- private final ImportStager importStager;
+  private final ImportStager importStager;
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
   /** Starts with the first status that is ready. */
@@ -135,7 +135,8 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     follower = new ViewFollower(federation, environment.log(), settings, lifetime);
     gapFiller = new GapFiller(environment, follower, settings.maxRowCount(), lifetime);
     importStager = new ImportStager(views, settings);
- scheduler = new BuildScheduler(
+    scheduler =
+        new BuildScheduler(
             environment,
             List.copyOf(views.values()),
             new SliceFactory(
@@ -269,7 +270,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
       }
       if (nextExpiry.isExpired()) {
         follower.expireHistory();
- importStager.expireSessions();
+        importStager.expireSessions();
         nextExpiry = Deadline.after(METADATA_INTERVAL);
       }
       if (nextMeasurement.isExpired()) {
@@ -425,6 +426,6 @@ public final class ViewHost implements ViewReader, AutoCloseable {
       Uninterruptibles.joinUninterruptibly(threads.get(i));
     }
     scheduler.close();
- importStager.close();
+    importStager.close();
   }
 }

@@ -29,12 +29,14 @@ public final class ViewImportClient implements ViewImport.Factory {
   private final Function<Topology.Node, StagingPeer> peers;
 
   /** The transport closes the connections. */
-  public ViewImportClient(Federation federation, Topology topology, Transport transport, CommitLog log) {
+  public ViewImportClient(
+      Federation federation, Topology topology, Transport transport, CommitLog log) {
     this.federation = federation;
     this.topology = topology;
     this.log = log;
     Map<Topology.Node, StagingPeer> peersByNode = new ConcurrentHashMap<>();
-    peers = node -> peersByNode.computeIfAbsent(node, _ -> new StagingPeer(transport.connect(node)));
+    peers =
+        node -> peersByNode.computeIfAbsent(node, _ -> new StagingPeer(transport.connect(node)));
   }
 
   @Override
@@ -42,7 +44,8 @@ public final class ViewImportClient implements ViewImport.Factory {
     List<Target> targets = new ArrayList<>();
     addTargets(Topology.Role.MEDIATOR, ViewLayout.SINGLE_SHARD, targets);
     int shardCount = ViewLayout.countShards(topology);
-    ViewLayout layout = shardCount == 0 ? null : ViewLayout.findStored(log.readMetadata(deadline), shardCount);
+    ViewLayout layout =
+        shardCount == 0 ? null : ViewLayout.findStored(log.readMetadata(deadline), shardCount);
     if (layout != null) {
       addTargets(Topology.Role.VIEW, layout, targets);
     }
@@ -60,7 +63,9 @@ public final class ViewImportClient implements ViewImport.Factory {
           new Target(
               layout.getRange(index),
               views,
-              topology.getNodes(role).stream().filter(node -> role == Topology.Role.MEDIATOR || node.shardIndex() == shardIndex).toList()));
+              topology.getNodes(role).stream()
+                  .filter(node -> role == Topology.Role.MEDIATOR || node.shardIndex() == shardIndex)
+                  .toList()));
     }
   }
 
@@ -82,7 +87,9 @@ public final class ViewImportClient implements ViewImport.Factory {
     public void addDocument(Document document) {
       for (int index = 0; index < targets.size(); index++) {
         if (targets.get(index).range().contains(document.id())) {
-          uploadsByTarget.computeIfAbsent(index, this::createUploads).forEach(upload -> upload.addDocument(document));
+          uploadsByTarget
+              .computeIfAbsent(index, this::createUploads)
+              .forEach(upload -> upload.addDocument(document));
         }
       }
     }
@@ -90,12 +97,18 @@ public final class ViewImportClient implements ViewImport.Factory {
     private List<ViewUpload> createUploads(int targetIndex) {
       Target target = targets.get(targetIndex);
       List<StagingPeer> receivers = target.nodes().stream().map(peers).toList();
-      return target.views().stream().map(view -> new ViewUpload(importId, view, target.range(), receivers)).toList();
+      return target.views().stream()
+          .map(view -> new ViewUpload(importId, view, target.range(), receivers))
+          .toList();
     }
 
     @Override
     public void finish() {
-      uploadsByTarget.values().stream().flatMap(List::stream).map(ViewUpload::startFinish).toList().forEach(CompletableFuture::join);
+      uploadsByTarget.values().stream()
+          .flatMap(List::stream)
+          .map(ViewUpload::startFinish)
+          .toList()
+          .forEach(CompletableFuture::join);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.docfed.view.query;
 
-import io.docfed.mediator.load.ViewImport;
 import com.google.common.collect.Maps;
 import io.docfed.mediator.fetch.BindJoin;
+import io.docfed.mediator.load.ViewImport;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.search.FederatedSearch;
 import io.docfed.mediator.search.ViewAccess;

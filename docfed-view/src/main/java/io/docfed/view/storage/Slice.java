@@ -1,13 +1,11 @@
 package io.docfed.view.storage;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
-import io.docfed.model.subquery.Selection;
-import java.util.Set;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.MaterializedView;
@@ -17,9 +15,8 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.io.ByteReader;
-import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.planner.cost.SourceStatistics;
@@ -38,12 +35,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -61,7 +56,7 @@ import org.slf4j.LoggerFactory;
 public final class Slice implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Slice.class);
   private static final String IMPORT_ID = "build";
-  
+
   private static final int SAMPLE_SIZE = 2048;
 
   private final MaterializedView view;
@@ -69,7 +64,7 @@ public final class Slice implements AutoCloseable {
   private final Executor deleter;
   private final Store store;
   private final VersionedStore versions;
- private final SliceImports imports;
+  private final SliceImports imports;
 
   /** The owner, plus each user of the store. The last one closes it. */
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -98,7 +93,7 @@ public final class Slice implements AutoCloseable {
       // A view that lacks an import is built again.
       store.deleteQuarantinedFiles();
       versions = new VersionedStore(view.source(), store, true);
- imports = new SliceImports(this, store, versions);
+      imports = new SliceImports(this, store, versions);
     } catch (RuntimeException e) {
       store.close();
       throw e;
@@ -110,7 +105,7 @@ public final class Slice implements AutoCloseable {
     Slice slice = new Slice(view, directory, SliceDescriptor.load(directory), deleter);
     try {
       slice.readState();
- slice.imports.deleteStoredImports();
+      slice.imports.deleteStoredImports();
       slice.loadSummary();
       slice.measureContent();
       return slice;
@@ -126,15 +121,21 @@ public final class Slice implements AutoCloseable {
         "the write of version %s to %s was interrupted",
         versions.getPartialCommit(),
         directory);
-    savedPosition = requireNonNull(SliceJournal.findPosition(store), "the store has no log position");
+    savedPosition =
+        requireNonNull(SliceJournal.findPosition(store), "the store has no log position");
     descriptor = descriptor.narrowRange(SliceJournal.readRange(store));
-    checkState(!getRange().isEmpty(), "the store in %s no longer covers the slice's range", directory);
+    checkState(
+        !getRange().isEmpty(), "the store in %s no longer covers the slice's range", directory);
     Map<String, SliceState.Gap> gapsByKey = SliceJournal.readGapsByKey(store);
-    List<SliceState.Gap> gaps = gapsByKey.values().stream().sorted(Comparator.comparingLong(SliceState.Gap::end)).toList();
+    List<SliceState.Gap> gaps =
+        gapsByKey.values().stream().sorted(Comparator.comparingLong(SliceState.Gap::end)).toList();
     // Before format 3, a gap's key had only its start.
-    Set<String> keysWithoutId = Sets.difference(gapsByKey.keySet(), Set.copyOf(Lists.transform(gaps, SliceJournal::formatGapKey)));
+    Set<String> keysWithoutId =
+        Sets.difference(
+            gapsByKey.keySet(), Set.copyOf(Lists.transform(gaps, SliceJournal::formatGapKey)));
     if (!keysWithoutId.isEmpty()) {
-      versions.writeJournal(SliceJournal.createUpdate(savedPosition, gaps, List.copyOf(keysWithoutId)));
+      versions.writeJournal(
+          SliceJournal.createUpdate(savedPosition, gaps, List.copyOf(keysWithoutId)));
     }
     state = state.advance(savedPosition, versions.getPosition(), gaps);
   }
@@ -145,9 +146,9 @@ public final class Slice implements AutoCloseable {
     if (loaded == null) {
       loaded =
           SummaryScan.createSummary(view, this::readLatest, IdRange.ALL, versions.getPosition());
-      }
- summary = loaded;
- versions.writeJournal(createUpdate(state.position(), List.of(), List.of()));
+    }
+    summary = loaded;
+    versions.writeJournal(createUpdate(state.position(), List.of(), List.of()));
   }
 
   public BulkLoad beginLoad() {
@@ -163,7 +164,9 @@ public final class Slice implements AutoCloseable {
     List<SliceState.Gap> gaps =
         gapIds.stream().map(id -> new SliceState.Gap(id, 0, SliceState.Gap.OPEN)).toList();
     versions.attachCopy(
-        SliceState.toVersion(position.number()), IMPORT_ID, createUpdate(position, gaps, List.of()));
+        SliceState.toVersion(position.number()),
+        IMPORT_ID,
+        createUpdate(position, gaps, List.of()));
     publishState(position, gaps);
     loadSummary();
     descriptor = new SliceDescriptor(range, descriptor.fingerprint());
@@ -268,7 +271,8 @@ public final class Slice implements AutoCloseable {
   }
 
   /** Shows the staged documents from the position on. Returns false if they have been discarded. */
-  public boolean tryAttachImport(SliceImports.Staged staged, LogPosition position, List<SliceState.Gap> gaps) {
+  public boolean tryAttachImport(
+      SliceImports.Staged staged, LogPosition position, List<SliceState.Gap> gaps) {
     if (!imports.tryClaim(staged)) {
       return false;
     }
@@ -314,10 +318,11 @@ public final class Slice implements AutoCloseable {
         old.closedGaps().stream()
             .collect(Collectors.partitioningBy(gap -> gap.end() <= getOldestVersion()));
     List<String> expiredKeys =
-        gapsByExpiry.getOrDefault(true, List.of()).stream().map(SliceJournal::formatGapKey).toList();
+        gapsByExpiry.getOrDefault(true, List.of()).stream()
+            .map(SliceJournal::formatGapKey)
+            .toList();
     if (!expiredKeys.isEmpty() || !savedPosition.equals(old.position())) {
-      versions.writeJournal(
-          createUpdate(old.position(), List.of(), expiredKeys));
+      versions.writeJournal(createUpdate(old.position(), List.of(), expiredKeys));
       savedPosition = old.position();
       state =
           new SliceState(
@@ -421,8 +426,9 @@ public final class Slice implements AutoCloseable {
     state = state.advance(position, versions.getPosition(), gaps);
   }
 
-/** Adds the new headers to the summary, and returns the journal records of the write. */
-  private JournalUpdate summarizeChanges(Iterable<DocumentChange> changes, LogPosition position, List<SliceState.Gap> gaps) {
+  /** Adds the new headers to the summary, and returns the journal records of the write. */
+  private JournalUpdate summarizeChanges(
+      Iterable<DocumentChange> changes, LogPosition position, List<SliceState.Gap> gaps) {
     SliceSummary.Addition headers = summary.beginAddition();
     for (DocumentChange change : changes) {
       for (RowChange row : change.rows()) {
@@ -436,7 +442,8 @@ public final class Slice implements AutoCloseable {
     return createUpdate(position, gaps, List.of());
   }
 
-  private JournalUpdate createUpdate(LogPosition position, List<SliceState.Gap> gaps, List<String> deletes) {
+  private JournalUpdate createUpdate(
+      LogPosition position, List<SliceState.Gap> gaps, List<String> deletes) {
     JournalUpdate update = SliceJournal.createUpdate(position, gaps, deletes);
     summary.drainChangedRecords(update.puts());
     return update;

@@ -33,7 +33,8 @@ public final class SliceImports {
    * @param ids those in the staged files
    * @param omittedIds those that were too large to stage
    */
-  public record Staged(String importId, IdRange range, IdList ids, IdList omittedIds, Deadline expiry) {}
+  public record Staged(
+      String importId, IdRange range, IdList ids, IdList omittedIds, Deadline expiry) {}
 
   SliceImports(Slice slice, Store store, VersionedStore versions) {
     this.slice = slice;
@@ -77,7 +78,8 @@ public final class SliceImports {
 
   private void deleteFiles(String importId) {
     store.discardImport(importId);
-    versions.writeJournal(new JournalUpdate(Map.of(), List.of(SliceJournal.formatImportKey(importId))));
+    versions.writeJournal(
+        new JournalUpdate(Map.of(), List.of(SliceJournal.formatImportKey(importId))));
   }
 
   /** Stages one import, and holds a reference to the slice until it is closed. Not thread-safe. */
@@ -94,7 +96,9 @@ public final class SliceImports {
 
     public void addDocument(Document document) {
       if (files == null) {
-        versions.writeJournal(new JournalUpdate(Map.of(SliceJournal.formatImportKey(importId), new byte[0]), List.of()));
+        versions.writeJournal(
+            new JournalUpdate(
+                Map.of(SliceJournal.formatImportKey(importId), new byte[0]), List.of()));
         files = store.beginLoad(importId);
       }
       files.add(document);
@@ -109,7 +113,9 @@ public final class SliceImports {
         headers.commit();
       }
       isFinished = true;
-      stagedById.put(importId, new Staged(importId, range, ids.build(), omittedIds, Deadline.after(EXPIRY_TIMEOUT)));
+      stagedById.put(
+          importId,
+          new Staged(importId, range, ids.build(), omittedIds, Deadline.after(EXPIRY_TIMEOUT)));
     }
 
     @Override

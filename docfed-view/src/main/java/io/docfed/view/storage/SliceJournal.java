@@ -25,7 +25,8 @@ final class SliceJournal {
   private SliceJournal() {}
 
   /** Returns an update whose puts the caller may extend. */
-  static JournalUpdate createUpdate(LogPosition position, List<SliceState.Gap> gaps, List<String> deletes) {
+  static JournalUpdate createUpdate(
+      LogPosition position, List<SliceState.Gap> gaps, List<String> deletes) {
     Map<String, byte[]> puts = new HashMap<>();
     puts.put(POSITION_KEY, Codecs.encode(position::write));
     gaps.forEach(gap -> puts.put(formatGapKey(gap), Codecs.encode(gap::write)));
@@ -47,13 +48,17 @@ final class SliceJournal {
 
   static Map<String, SliceState.Gap> readGapsByKey(Store store) {
     Map<String, SliceState.Gap> gaps = new HashMap<>();
-    store.scanJournal(GAP_PREFIX, (key, value) -> gaps.put(key, SliceState.Gap.read(new ByteReader(value))));
+    store.scanJournal(
+        GAP_PREFIX, (key, value) -> gaps.put(key, SliceState.Gap.read(new ByteReader(value))));
     return gaps;
   }
 
   /** The gaps of one commit have the same start. */
   static String formatGapKey(SliceState.Gap gap) {
-    return GAP_PREFIX + gap.start() + "/" + HexFormat.of().formatHex(Codecs.encode(gap.id()::write));
+    return GAP_PREFIX
+        + gap.start()
+        + "/"
+        + HexFormat.of().formatHex(Codecs.encode(gap.id()::write));
   }
 
   /** This record precedes an import's staged files, so that the next open can delete them. */
@@ -63,11 +68,13 @@ final class SliceJournal {
 
   static List<String> listImportIds(Store store) {
     List<String> importIds = new ArrayList<>();
-    store.scanJournal(IMPORT_PREFIX, (key, _) -> importIds.add(key.substring(IMPORT_PREFIX.length())));
+    store.scanJournal(
+        IMPORT_PREFIX, (key, _) -> importIds.add(key.substring(IMPORT_PREFIX.length())));
     return importIds;
   }
 
-  private static <T> @Nullable T findRecord(Store store, String key, Function<ByteReader, T> reader) {
+  private static <T> @Nullable T findRecord(
+      Store store, String key, Function<ByteReader, T> reader) {
     List<T> records = new ArrayList<>();
     store.scanJournal(key, (_, value) -> records.add(reader.apply(new ByteReader(value))));
     return records.isEmpty() ? null : records.getFirst();

@@ -28,7 +28,7 @@ record SliceReader(Slice slice, IdRange range, long version) implements PinnedSl
   @Override
   public SliceSummary getSummary() {
     SliceSummary summary = slice.getSummary();
- return version >= summary.getFirstVersion() ? summary : SliceSummary.UNKNOWN;
+    return version >= summary.getFirstVersion() ? summary : SliceSummary.UNKNOWN;
   }
 
   @Override

@@ -1,13 +1,12 @@
 package io.docfed.view.storage;
 
-import io.docfed.model.catalog.MaterializedView;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

@@ -127,8 +127,8 @@ public final class StoredView implements AutoCloseable {
     IdList unknownIds = IdList.EMPTY;
     for (Slice slice : slices) {
       // A range narrows before the position advances, so it is read afterwards.
- SliceState state = slice.getState();
- IdRange range = slice.getRange().intersect(request.range());
+      SliceState state = slice.getState();
+      IdRange range = slice.getRange().intersect(request.range());
       long version = state.getReadVersion(request.snapshot());
       if (!range.isEmpty()
           && slice.getDescriptor().fingerprint() == request.fingerprint()

@@ -1,6 +1,5 @@
 package io.docfed.view.summary;
 
-import org.jspecify.annotations.Nullable;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
@@ -9,6 +8,7 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each header field that is stored as a number, a range that contains its non-null values in a

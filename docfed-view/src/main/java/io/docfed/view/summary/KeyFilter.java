@@ -1,13 +1,14 @@
 package io.docfed.view.summary;
 
-import java.util.BitSet;
-import java.util.function.BiConsumer;
 import io.docfed.model.schema.Field;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.function.BiConsumer;
 
 /**
  * A Bloom filter of one field's values. Each value sets one bit in each word of one 64-byte block,
- * so a test reads one cache line. One thread at a time adds values, and publishes them by a volatile write.
+ * so a test reads one cache line. One thread at a time adds values, and publishes them by a
+ * volatile write.
  */
 final class KeyFilter {
   /** 0.4% of absent values then pass. */
@@ -21,7 +22,7 @@ final class KeyFilter {
 
   private final Field field;
   private final long[] words;
- private final BitSet changedPages = new BitSet();
+  private final BitSet changedPages = new BitSet();
 
   KeyFilter(Field field, int pageCount) {
     this.field = field;
@@ -43,7 +44,7 @@ final class KeyFilter {
   /** Adds the result of {@link #computeHash}. */
   void addHash(long hash) {
 
-  int start = getBlockStart(hash);
+    int start = getBlockStart(hash);
     long bitIndexes = mixBits(hash);
     long addedBits = 0;
     for (int index = start; index < start + WORDS_PER_BLOCK; index++) {
@@ -52,8 +53,8 @@ final class KeyFilter {
       bitIndexes >>>= BIT_INDEX_BITS;
     }
     if (addedBits != 0) {
- changedPages.set(start / WORDS_PER_PAGE);
- }
+      changedPages.set(start / WORDS_PER_PAGE);
+    }
   }
 
   boolean mayContain(Object storedValue) {

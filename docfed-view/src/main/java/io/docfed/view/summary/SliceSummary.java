@@ -1,7 +1,5 @@
 package io.docfed.view.summary;
 
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.docfed.model.io.ByteReader;
@@ -12,8 +10,9 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +32,12 @@ public final class SliceSummary {
   private static final String PAGE_PREFIX = "view-filter/";
 
   /** A long addition releases the lock this often, for the follower. */
- private static final int HASHES_PER_LOCK = 4096;
+  private static final int HASHES_PER_LOCK = 4096;
 
- private final long firstVersion;
+  private final long firstVersion;
   private final List<KeyFilter> filters;
   private volatile HeaderBounds bounds;
- private boolean hasChangedBounds;
+  private boolean hasChangedBounds;
 
   SliceSummary(long firstVersion, HeaderBounds bounds, List<KeyFilter> filters) {
     this.firstVersion = firstVersion;
@@ -106,7 +105,8 @@ public final class SliceSummary {
 
   /** Collects stored headers, which {@link #commit} adds to the summary. For one thread. */
   public final class Addition {
-    private final List<LongArrayList> hashesByFilter = filters.stream().map(_ -> new LongArrayList()).toList();
+    private final List<LongArrayList> hashesByFilter =
+        filters.stream().map(_ -> new LongArrayList()).toList();
     private HeaderBounds addedBounds = bounds;
 
     public void addHeader(Row header) {
@@ -124,7 +124,9 @@ public final class SliceSummary {
       for (int index = 0; index < filters.size(); index++) {
         LongArrayList hashes = hashesByFilter.get(index);
         for (int start = 0; start < hashes.size(); start += HASHES_PER_LOCK) {
-          addHashes(filters.get(index), hashes.subList(start, Math.min(hashes.size(), start + HASHES_PER_LOCK)));
+          addHashes(
+              filters.get(index),
+              hashes.subList(start, Math.min(hashes.size(), start + HASHES_PER_LOCK)));
         }
       }
     }
@@ -158,7 +160,8 @@ public final class SliceSummary {
       hasChangedBounds = false;
     }
     for (KeyFilter filter : filters) {
-      filter.drainChangedPages((pageIndex, page) -> journalPuts.put(formatPagePrefix(filter) + pageIndex, page));
+      filter.drainChangedPages(
+          (pageIndex, page) -> journalPuts.put(formatPagePrefix(filter) + pageIndex, page));
     }
   }
 

@@ -69,8 +69,8 @@ public final class SummaryScan {
       }
     }
     SliceSummary summary = new SliceSummary(version, bounds, filters);
- summary.markAllChanged();
- return summary;
+    summary.markAllChanged();
+    return summary;
   }
 
   private List<KeyFilter> createFilters(List<Field> storedFields) {

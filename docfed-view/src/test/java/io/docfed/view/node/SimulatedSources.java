@@ -145,7 +145,7 @@ final class SimulatedSources implements SourceClient, AutoCloseable {
 
   synchronized void importDocuments(String importId, List<Document> documents) {
 
-  Map<String, byte[]> manifests = new HashMap<>();
+    Map<String, byte[]> manifests = new HashMap<>();
     federation.getShards().forEach(shard -> manifests.put(shard.getName(), new byte[0]));
     IdRange bounds = IdList.copyOf(Lists.transform(documents, Document::id)).getRange();
     long number =

@@ -1,5 +1,8 @@
 package io.docfed.view.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
@@ -29,8 +32,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** The first 300 even ids exist. */
 class ViewImportTest extends ViewFixture {
@@ -47,7 +48,9 @@ class ViewImportTest extends ViewFixture {
     ViewHost host = startCompleteHost();
     sources.isRefused = _ -> true;
 
-    long number = importListed(createOrders(LongStream.range(0, 200).map(index -> 2 * index + 1)), host, IdRange.ALL);
+    long number =
+        importListed(
+            createOrders(LongStream.range(0, 200).map(index -> 2 * index + 1)), host, IdRange.ALL);
 
     waitUntilComplete(host);
     assertThat(checkRead(host, "all", number - 1).isComplete()).isTrue();
@@ -64,11 +67,13 @@ class ViewImportTest extends ViewFixture {
     long number = importListed(documents, null, IdRange.ALL);
 
     waitUntil(() -> checkRead(host, "all", number).uncoveredRanges().isEmpty());
-    assertThat(checkRead(host, "all", number).uncoveredIds()).containsExactlyElementsOf(Lists.transform(documents, Document::id));
+    assertThat(checkRead(host, "all", number).uncoveredIds())
+        .containsExactlyElementsOf(Lists.transform(documents, Document::id));
     sources.fetchedIdCount.set(0);
     sources.isRefused = _ -> false;
     waitUntilComplete(host);
-    assertThat(sources.fetchedIdCount.get()).isLessThanOrEqualTo(2 * documents.size() * sources.federation.getShards().size());
+    assertThat(sources.fetchedIdCount.get())
+        .isLessThanOrEqualTo(2L * documents.size() * sources.federation.getShards().size());
   }
 
   @ParameterizedTest
@@ -113,12 +118,23 @@ class ViewImportTest extends ViewFixture {
     ViewHost host = startCompleteHost();
     for (int step = 0; step < 200; step++) {
       // Few ids, so that imports meet dropped documents and open gaps.
-      List<DocumentId> ids = random.longs(random.nextInt(1, 6), 0, 30).distinct().mapToObj(index -> DocumentId.of(index * 21)).toList();
+      List<DocumentId> ids =
+          random
+              .longs(random.nextInt(1, 6), 0, 30)
+              .distinct()
+              .mapToObj(index -> DocumentId.of(index * 21))
+              .toList();
       List<Document> absent =
-          ids.stream().filter(id -> !sources.getDocuments().containsKey(id)).map(id -> Orders.createRandomOrder(id, random)).toList();
+          ids.stream()
+              .filter(id -> !sources.getDocuments().containsKey(id))
+              .map(id -> Orders.createRandomOrder(id, random))
+              .toList();
       long number;
       if (!absent.isEmpty() && random.nextBoolean()) {
-        IdRange stagedRange = random.nextBoolean() ? IdRange.ALL : IdRange.below(DocumentId.of(random.nextInt(ID_COUNT)));
+        IdRange stagedRange =
+            random.nextBoolean()
+                ? IdRange.ALL
+                : IdRange.below(DocumentId.of(random.nextInt(ID_COUNT)));
         number = importListed(absent, random.nextInt(4) == 0 ? null : host, stagedRange);
       } else {
         DocumentId id = ids.getFirst();
@@ -150,7 +166,11 @@ class ViewImportTest extends ViewFixture {
               try {
                 Object result = method.invoke(sources.log, arguments);
                 return result instanceof CommitPage page
-                    ? new CommitPage(Lists.transform(page.commits(), ViewImportTest::toBulkCapture), page.position(), page.horizon(), page.headNumber())
+                    ? new CommitPage(
+                        Lists.transform(page.commits(), ViewImportTest::toBulkCapture),
+                        page.position(),
+                        page.horizon(),
+                        page.headNumber())
                     : result;
               } catch (InvocationTargetException e) {
                 throw e.getTargetException();
@@ -160,13 +180,15 @@ class ViewImportTest extends ViewFixture {
         register(
             new ViewHost(
                 new ViewEnvironment(sources.federation, sources, log),
-                new ViewHost.Assignment(sources.federation.getMaterializedViews(), 0, 1, Replicas.NONE),
+                new ViewHost.Assignment(
+                    sources.federation.getMaterializedViews(), 0, 1, Replicas.NONE),
                 directory.resolve("views"),
                 SETTINGS));
     waitUntilComplete(host);
     sources.isRefused = _ -> true;
     Map<DocumentId, Optional<Document>> documents = new HashMap<>();
-    createOrders(LongStream.range(0, 100).map(index -> index * 5)).forEach(order -> documents.put(order.id(), Optional.of(order)));
+    createOrders(LongStream.range(0, 100).map(index -> index * 5))
+        .forEach(order -> documents.put(order.id(), Optional.of(order)));
     documents.put(DocumentId.of(2), Optional.empty());
 
     long number = sources.amendDocuments(documents);
@@ -182,18 +204,29 @@ class ViewImportTest extends ViewFixture {
   void concurrentImportsConflictOnlyInACommonId() {
     importListed(createOrders(LongStream.of(1, 599)), null, IdRange.ALL);
 
-    assertThatThrownBy(() -> commitCheckedBefore(599)).hasMessageContaining("has added the document 599");
+    assertThatThrownBy(() -> commitCheckedBefore(599))
+        .hasMessageContaining("has added the document 599");
     assertThat(commitCheckedBefore(597)).isEqualTo(3);
   }
 
   private long commitCheckedBefore(long id) {
-    return sources.log.commitImport("of-" + id, 1, Map.of(), IdRange.ALL, DocumentId.of(id)::equals, Deadline.createUnlimited());
+    return sources.log.commitImport(
+        "of-" + id,
+        1,
+        Map.of(),
+        IdRange.ALL,
+        DocumentId.of(id)::equals,
+        Deadline.createUnlimited());
   }
 
   private static Commit toBulkCapture(Commit commit) {
     return commit instanceof Commit.Transaction
         ? new Commit.BulkCapture(
-            commit.position(), commit.time(), "any", IdRange.ALL, Iterables.concat(Lists.transform(commit.amendments(), Commit.Amendment::changes)))
+            commit.position(),
+            commit.time(),
+            "any",
+            IdRange.ALL,
+            Iterables.concat(Lists.transform(commit.amendments(), Commit.Amendment::changes)))
         : commit;
   }
 
@@ -209,22 +242,27 @@ class ViewImportTest extends ViewFixture {
 
   /** Returns the commit number. The host, if there is one, stages the documents in the range. */
   @CanIgnoreReturnValue
-  private long importListed(List<Document> documents, @Nullable ViewHost host, IdRange stagedRange) {
+  private long importListed(
+      List<Document> documents, @Nullable ViewHost host, IdRange stagedRange) {
     String importId = ImportedIds.createImportId();
     if (host != null) {
       stageOrders(importId, documents, host, stagedRange);
     }
     IdList ids = IdList.copyOf(Lists.transform(documents, Document::id));
-    ImportedIds.uploadIds(sources.log, importId, ids.iterator(), ids.size(), Deadline.createUnlimited());
+    ImportedIds.uploadIds(
+        sources.log, importId, ids.iterator(), ids.size(), Deadline.createUnlimited());
     sources.importDocuments(importId, documents);
     return sources.readSnapshot().number();
   }
 
-  private void stageOrders(String importId, List<Document> documents, ViewHost host, IdRange range) {
+  private void stageOrders(
+      String importId, List<Document> documents, ViewHost host, IdRange range) {
     ViewUpload.Receiver receiver = (message, _) -> host.getImportStager().stageMessage(message);
     for (MaterializedView view : sources.federation.getMaterializedViews()) {
       ViewUpload upload = new ViewUpload(importId, view, range, List.of(receiver));
-      documents.stream().filter(document -> range.contains(document.id())).forEach(upload::addDocument);
+      documents.stream()
+          .filter(document -> range.contains(document.id()))
+          .forEach(upload::addDocument);
       upload.startFinish().join();
     }
   }

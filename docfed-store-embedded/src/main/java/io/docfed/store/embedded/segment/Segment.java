@@ -46,7 +46,10 @@ public final class Segment {
     public static final Attachment NONE = new Attachment(0, 0);
   }
 
-  private Segment(Path path, Schema schema, Attachment attachment,
+  private Segment(
+      Path path,
+      Schema schema,
+      Attachment attachment,
       ReadValidator validator,
       Arena arena,
       MemorySegment file,
@@ -71,8 +74,7 @@ public final class Segment {
     layout = footer.layout();
     data =
         SegmentData.allocate(
-            schema,
-            layout, attachment, new SectionAllocator(new Memory(file, checksums, null)));
+            schema, layout, attachment, new SectionAllocator(new Memory(file, checksums, null)));
     idRange =
         validator.runRead(
             () -> IdRange.closed(data.ids().get(0), data.ids().get(layout.documentCount() - 1)));
@@ -83,7 +85,8 @@ public final class Segment {
    *
    * @param validator must run every read of the segment
    */
-  public static Segment open(Path path, Schema schema, Attachment attachment, ReadValidator validator) throws IOException {
+  public static Segment open(
+      Path path, Schema schema, Attachment attachment, ReadValidator validator) throws IOException {
     Arena arena = Arena.ofShared();
     try (FileChannel channel = FileChannel.open(path)) {
       MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);

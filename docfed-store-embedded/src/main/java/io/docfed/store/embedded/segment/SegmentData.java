@@ -13,9 +13,13 @@ record SegmentData(
     IdIndex ids,
     PackedArray importPositions,
     @Nullable Table[] tables) {
-  static SegmentData allocate(Schema schema, SegmentLayout layout, Segment.Attachment attachment, SectionAllocator sections) {
+  static SegmentData allocate(
+      Schema schema,
+      SegmentLayout layout,
+      Segment.Attachment attachment,
+      SectionAllocator sections) {
 
-  int count = layout.documentCount();
+    int count = layout.documentCount();
     IdIndex ids =
         layout.textIds() == null
             ? new IdIndex.Numeric(count, layout.numericIds(), sections)

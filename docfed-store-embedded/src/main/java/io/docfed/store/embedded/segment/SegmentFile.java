@@ -48,7 +48,9 @@ final class SegmentFile {
       Path path, Schema schema, SegmentLayout layout, boolean durable, SectionWriter writer)
       throws IOException {
     long sectionBytes =
-        SegmentData.allocate(schema, layout, Segment.Attachment.NONE, SectionAllocator.createSizeOnly()).byteCount();
+        SegmentData.allocate(
+                schema, layout, Segment.Attachment.NONE, SectionAllocator.createSizeOnly())
+            .byteCount();
     byte[] footer = encodeFooter(layout, sectionBytes);
     long footerOffset = getFooterOffset(sectionBytes);
     long size = footerOffset + footer.length;
@@ -69,7 +71,10 @@ final class SegmentFile {
       WriteChecksum written = new WriteChecksum();
       writer.write(
           SegmentData.allocate(
-              schema, layout, Segment.Attachment.NONE, new SectionAllocator(new Memory(file, null, written))));
+              schema,
+              layout,
+              Segment.Attachment.NONE,
+              new SectionAllocator(new Memory(file, null, written))));
       new BlockChecksums(path, file, sectionBytes).writeTable(written);
       file.asSlice(footerOffset).copyFrom(MemorySegment.ofArray(footer));
       // Fails on a file system without permissions, where the store must still work.

@@ -19,7 +19,8 @@ public record StoreSchema(Schema schema, Source source) {
 
   /** Returns the {@code _version} of the documents that an import attaches at the position. */
   public long toCommitNumber(long position) {
-    return source.store().options().get(StoreConfig.PositionsPerCommit.KEY) instanceof StoreConfig.PositionsPerCommit(int count)
+    return source.store().options().get(StoreConfig.PositionsPerCommit.KEY)
+            instanceof StoreConfig.PositionsPerCommit(int count)
         ? position / count
         : position;
   }

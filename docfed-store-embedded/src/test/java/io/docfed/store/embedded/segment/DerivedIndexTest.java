@@ -59,7 +59,11 @@ class DerivedIndexTest {
   void readsFewMorePostingsThanMatches(boolean isReindexed) throws IOException {
     ReadValidator validator = new ReadValidator(directory);
     Segment segment =
-        Segment.open(writeSegment(createStoreSchema(!isReindexed)), schema, Segment.Attachment.NONE, validator);
+        Segment.open(
+            writeSegment(createStoreSchema(!isReindexed)),
+            schema,
+            Segment.Attachment.NONE,
+            validator);
     if (isReindexed) {
       SegmentReindexer reindexer = new SegmentReindexer(createStoreSchema(true), segment);
       assertThat(reindexer.isApplicable()).isTrue();
@@ -101,7 +105,11 @@ class DerivedIndexTest {
             Map.of(StoreConfig.DERIVE_INDEXES, false));
     ReadValidator validator = new ReadValidator(directory);
     Segment segment =
-        Segment.open(writeSegment(createStoreSchema(true, config)), schema, Segment.Attachment.NONE, validator);
+        Segment.open(
+            writeSegment(createStoreSchema(true, config)),
+            schema,
+            Segment.Attachment.NONE,
+            validator);
     Table table = Objects.requireNonNull(segment.findTable(Schema.HEADER_INDEX));
 
     // The zone map serves issued, which follows the identity.
