@@ -54,18 +54,24 @@ Eight readers of 500,000-item dossiers (five without pause, three at 1 MB/s) bes
 
 A mediator that is overloaded only because it has just started is the subject of [cold-restarts.md](cold-restarts.md).
 
-## The resulting design
+## One scheduler
 
-| Lane | Holds | Slots |
-|---|---|---|
-| interactive | every query at first | `interactive_slots`, and up to 32 times as many while more of them raise throughput, as with a slow source. The limit halves while an eighth of its queries wait for a processor without a break |
-| bulk | a query past 8 MiB from sources, 8 MiB of output, 4 million ids or 2,000 subqueries | `bulk_slots`, shared in slices of 20 ms |
-| amendment | amendments and their status queries | 1,024, which no query can take |
+The bulk lane shared its slots in slices of 20 ms, so under overload every query advanced equally slowly and timed out. Three fixes added mechanisms against that: deferral, equal shares among similar timeouts, a check for a standing backlog, and trial runs. [Medium queries](bugs/grouping-overload-times-out-all.md) still timed out, because they stayed below the bulk thresholds, and leases then admitted seven more for each slot.
 
-- **Fairness.** Each lane serves waiting users in turn, so one user's thousand queries delay another's by one turn. Clients that share a user share one turn.
-- **Slow clients.** A request holds no slot while it waits for its client to read, or between two fetches from a cursor. Its memory stays reserved.
-- **Overload.** If the queue does not shrink for half a second although queries finish, and more slots do not help (or for 1.5 s in any case), the queue is cut to one round of slots. Further queries get 429 at once, those of the users with the most waiting first. This ends a second after the last refusal.
-- **Stalls.** While nothing finishes, as during a leader election, up to 8,192 queries wait for up to 10 s instead of being refused.
-- **Memory.** Request bodies, fetched fragments, sorts and unsent output are charged to the budget. One request may hold half of it and one user eight ninths. Bulk work leaves a quarter free.
+Those mechanisms are gone. One queue class serves five levels (`Level`), which differ in slots and quantum. A query keeps its slot for a whole quantum, and is refused on entering a level if its predicted delay, the claims before it times the mean turn, exceeds a third of its remaining time. [The manual](../docs/operations.md#overload) has the table. The adaptive limit and the detection of a standing queue remain, for searches and amendments: a predicted delay cannot tell an overload from the backlog of an election.
+
+| Option | Result |
+|---|---|
+| Strict priority for the least attained service | Not built: under overload new arrivals take all slots, and nothing finishes |
+| Demotion by slot time alone | Not built: with a slow source or a cold JVM, every light search would move to two slots |
+| A slow query stays interactive while at most four run | In the simulation, four long queries stayed there for good, and a query of 1.5 s took 2.5 s. It now lasts a second at most |
+| Every long query queues again after each quantum | 45 of 1,000 queries of 8 s were answered and 131 timed out, at three times the capacity |
+| **It keeps its slot if it has no time to wait** | 148 answered, 5 timed out |
+
+Amendments had 1,024 slots, more than most clients have connections, so their queue never formed and they waited inside the sources instead. They now start with 128, under the same adaptive limit as searches. A lease lasts 0.1 s instead of 1 s while a node is stalled, so that the smaller lane does not fill with requests for that node.
+
+## One memory pool
+
+Consumers' limits added up to 1.4 times a mediator's heap. `HeapShare` now lists them, and those that can hold much count in one `MemoryPool` of 7/8 of the heap: requests, evaluation in views, id bitmaps, unflushed changes, earlier versions and pending rows. The pool is static, because the heap is the process's. The sites that derive a number of threads or rows from the heap's size still reserve nothing.
 
 Health checks, metrics, account changes and cancellation need no slot, so they work under overload.

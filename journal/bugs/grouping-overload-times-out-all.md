@@ -1,6 +1,6 @@
 # Under an overload of medium queries, nearly all admitted ones time out
 
-`core/grouping-overload-times-out-all`. **Open.**
+`core/grouping-overload-times-out-all`.
 
 **Found by** a model tester of the core.
 
@@ -15,6 +15,6 @@
 
 **Cause**, from reading the code. The query stays below `Ticket`'s bulk thresholds for most of its work, so it is not deferred. `FairLane.expireLease` takes any query older than 1 s for one that waits for a hung source, and admits another, up to seven more for each slot. `OverloadDetector` needs completions to stop that, and there are none before the timeouts.
 
-**No fix was built.** Two are untried: expiring a lease only while a peer is stalled, and moving an overdue query that still makes progress to the bulk lane. Both change what happens beside a slow source, which the leases exist for.
+**Fix.** [The scheduler](../admission.md#one-scheduler) moves a query to the heavy level by its slot time once it has done some work, and each step renews its lease. The same load gave 26 answers, 574 times 429 and no 504, and the other user's slowest lookup took 0.07 s.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `SchedulerSimulationTest.overloadOfAnyCostIsRefusedAndDelaysNoLookup` and `FairLaneTest.keepsTheSlotOfARequestThatMakesSteps`. They replace a script that failed before the fix and passed after it.

@@ -12,6 +12,6 @@
 
 **Rejected without a trial.** Refusing by the queue's length would fail bursts that complete in time. Admitting the newest query first would starve some clients of a closed loop.
 
-**Test.** `BulkAdmissionTest`, whose two tests failed without the fix.
+**Test.** `SchedulerSimulationTest`. [One scheduler](../admission.md#one-scheduler) has since replaced this fix.
 
 **Cost.** A short heavy query waited, and could get 429, while four long ones of the same user competed for each slot, which [trial runs](long-queries-starve-short-heavy-query.md) later fixed. The limit was for each user, which [a later fix](many-users-overload-times-out-all.md) extended to the lane.

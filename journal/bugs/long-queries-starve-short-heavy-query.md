@@ -12,7 +12,7 @@
 
 **Rejected without being built.** A second bound for queries that have had many slices only moves the bug to that bound. Trial runs with priority could use half of the capacity under overload. Starting with the oldest query would make a short one wait for every deferred long one.
 
-**Test.** `BulkAdmissionTest.shortQueriesOvertakeLongOnes` and the three tests of trial runs, which all failed without the fix.
+**Test.** `SchedulerSimulationTest`. [One scheduler](../admission.md#one-scheduler) has since replaced this fix.
 
 **Overload.** Self-joins were sent for 50 s to two bulk slots on four cores of a busy machine, once for each version. The first two rates followed from each run's own timing of one query, so they differ slightly.
 

@@ -12,6 +12,6 @@
 
 **Rejected without a trial.** One limit for the whole lane would let eight long exports exclude every other user's heavy queries.
 
-**Test.** `BulkAdmissionTest.queriesOfManyUsersAreDeferredUntilOthersEnd` and `queriesWithLongTimeoutsDoNotDeferAnotherUsersShortQuery`, which both failed without the fix.
+**Test.** `SchedulerSimulationTest`. [One scheduler](../admission.md#one-scheduler) has since replaced this fix.
 
 **Cost.** A short heavy query now waits, and may get 429, while four other users' queries with a similar timeout compete for each slot. Under overload, an admitted query may have only a third of its timeout left and a quarter of a slot, so one that alone takes more than a twelfth of its timeout can still get 504.

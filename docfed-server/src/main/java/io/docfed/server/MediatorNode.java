@@ -1,5 +1,6 @@
 package io.docfed.server;
 
+import io.docfed.model.memory.MemoryPool;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
@@ -82,7 +83,7 @@ public final class MediatorNode implements AutoCloseable {
     host = new DefinitionHost(bootstrap, countEventLoops(), _ -> false);
     cacheStore = new RingStore(settings.options().documentCacheBytes());
     admission =
-        new AdmissionController(settings.options().limits(), host.getTransport()::hasStalledPeer);
+        new AdmissionController(settings.options().limits(), host.getTransport()::hasStalledPeer, MemoryPool.PROCESS);
   }
 
   /** They decompress the responses, so a single one would delay all calls behind a large page. */

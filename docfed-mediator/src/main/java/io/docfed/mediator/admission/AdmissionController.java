@@ -1,5 +1,10 @@
 package io.docfed.mediator.admission;
 
+import io.docfed.model.memory.MemoryPool;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Map;
@@ -7,50 +12,35 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * The lanes and the memory budget of one mediator. Thread-safe.
- *
- * <p>A query starts in the interactive lane and moves to the bulk lane once it has used much.
- * Amendments have their own lane, so no query load starves them.
+ * The {@linkplain Level scheduler} and the memory budget of one mediator. Thread-safe.
  */
 public final class AdmissionController {
-  private static final int MAX_GROWTH_FACTOR = 32;
-
-  private final FairLane interactiveLane;
-  private final FairLane bulkLane;
-  private final FairLane amendmentLane;
+  private final Map<Level, FairLane> lanes;
   private final MemoryBudget memory;
   private final Cache<String, Ticket> connectionTicketsByUser =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   public AdmissionController(AdmissionLimits limits) {
-    this(limits, () -> false, System::nanoTime);
+    this(limits, () -> false, MemoryPool.createRoot(Long.MAX_VALUE));
   }
 
   /** A queue is not taken for an overload while {@code hasStalledPeer}, which must not block. */
-  public AdmissionController(AdmissionLimits limits, BooleanSupplier hasStalledPeer) {
-    this(limits, hasStalledPeer, System::nanoTime);
+  public AdmissionController(AdmissionLimits limits, BooleanSupplier hasStalledPeer, MemoryPool pool) {
+    this(limits, hasStalledPeer, pool, System::nanoTime);
   }
 
   AdmissionController(
-      AdmissionLimits limits, BooleanSupplier hasStalledPeer, LongSupplier nanoClock) {
-    interactiveLane =
-        new FairLane(
-            limits.interactiveSlots(),
-            limits.interactiveSlots() * MAX_GROWTH_FACTOR,
-            hasStalledPeer,
-            nanoClock);
-    bulkLane = new FairLane(limits.bulkSlots(), limits.bulkSlots(), hasStalledPeer, nanoClock);
-    amendmentLane =
-        new FairLane(limits.amendmentSlots(), limits.amendmentSlots(), hasStalledPeer, nanoClock);
-    memory = new MemoryBudget(limits.memoryBytes(), limits.maxRequestBytes());
+      AdmissionLimits limits, BooleanSupplier hasStalledPeer, MemoryPool pool, LongSupplier nanoClock) {
+    lanes = Level.createLanes(limits, hasStalledPeer, nanoClock);
+    memory = new MemoryBudget(limits.memoryBytes(), limits.maxRequestBytes(), pool);
   }
 
   public Ticket createQueryTicket(String user) {
-    return new Ticket(user, interactiveLane, bulkLane, memory);
+    return new Ticket(user, new SlotHolder(user, lanes, Level.INTERACTIVE), memory);
   }
 
   public Ticket createAmendmentTicket(String user) {
-    return new Ticket(user, amendmentLane, amendmentLane, memory);
+    return new Ticket(user, new SlotHolder(user, lanes, Level.AMENDMENT), memory);
   }
 
   /**
@@ -61,12 +51,14 @@ public final class AdmissionController {
     return connectionTicketsByUser.get(user, this::createQueryTicket);
   }
 
-  /** Returns the load of each lane by name. */
+  /** Returns the load of each lane by name. The levels of heavy queries count as one. */
   public Map<String, LaneLoad> getLaneLoads() {
-    return Map.of(
-        "interactive", interactiveLane.getLoad(),
-        "bulk", bulkLane.getLoad(),
-        "amendment", amendmentLane.getLoad());
+    Map<String, LaneLoad> loads = new HashMap<>();
+    lanes.forEach(
+        (level, lane) ->
+            loads.merge(
+                level.isBulk() ? "bulk" : Ascii.toLowerCase(level.name()), lane.getLoad(), LaneLoad::add));
+    return loads;
   }
 
   public long getReservedBytes() {
@@ -74,5 +66,10 @@ public final class AdmissionController {
   }
 
   /** The requests in one lane at one moment. */
-  public record LaneLoad(int running, int queued, int slots, boolean overloaded) {}
+  public record LaneLoad(int running, int queued, int slots, boolean overloaded) {
+    private LaneLoad add(LaneLoad other) {
+      return new LaneLoad(
+          running + other.running, queued + other.queued, slots + other.slots, overloaded || other.overloaded);
+    }
+  }
 }

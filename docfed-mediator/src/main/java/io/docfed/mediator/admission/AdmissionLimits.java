@@ -1,12 +1,14 @@
 package io.docfed.mediator.admission;
 
+import io.docfed.model.memory.HeapShare;
+
 /**
  * The capacity of one mediator.
  *
  * @param interactiveSlots queries that run concurrently while they are below the bulk thresholds of
  *     {@link Ticket}. The lane adds slots while that raises throughput
- * @param bulkSlots queries that run concurrently after they have exceeded one
- * @param amendmentSlots amendments that run concurrently, which share no slot with queries
+ * @param bulkSlots queries that run concurrently in each {@link Level} of heavy queries
+ * @param amendmentSlots amendments that run concurrently, which share no slot with queries. They too get more while that raises throughput
  * @param memoryBytes the memory that all requests together may reserve. The memory budget also
  *     includes a headroom for responses
  * @param maxRequestBytes the memory that one request may reserve
@@ -40,12 +42,11 @@ public record AdmissionLimits(
 
   /** Returns limits that suit this process's processors and heap. */
   public static AdmissionLimits createForThisProcess() {
-    Runtime runtime = Runtime.getRuntime();
-    int processorCount = runtime.availableProcessors();
+    int processorCount = Runtime.getRuntime().availableProcessors();
     return new AdmissionLimits(
         Math.max(32, 8 * processorCount),
         Math.max(2, processorCount / 8),
-        1024,
-        runtime.maxMemory() / 2);
+        128,
+        MemoryBudget.subtractHeadroom(HeapShare.REQUESTS.getMaxBytes()));
   }
 }

@@ -2,11 +2,9 @@ package io.docfed.mediator.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.docfed.model.Deadline;
 import java.lang.management.ManagementFactory;
-import java.util.Comparator;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +12,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -23,297 +20,171 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A concurrency limit whose queue serves users round-robin. Thread-safe.
+ * A concurrency limit whose queue serves users round-robin, and each user's requests in order. It
+ * refuses a request whose predicted delay is more than that request allows or, under overload, more
+ * than one turnover of the slots. Thread-safe.
  *
- * <p>A slot is a lease. A request that holds one for long is usually waiting for a hung source and
- * using no processor, so its slot passes to the next request while it keeps running. The number of
- * such overdue requests is bounded too, and under overload, when all requests are slow, it does not
- * grow.
- *
- * <p>Requests that share the slots in slices all time out if there are too many. So those beyond a
- * few for each slot are deferred, unless their user has less than an equal share. They join the
- * round-robin queue as others leave it. Shares are computed among requests with similar timeouts,
- * so that long exports cannot exclude short queries, nor the reverse.
- *
- * <p>If none joins for TRIAL_DELAY_NANOS, long requests occupy the queue. Then one deferred request
- * for each slot joins it for a trial run, in which a short request completes. A long one is
- * deferred again, at its previous position.
+ * <p>A slot is a lease, which each step of the request renews. A request that makes no step is
+ * waiting for another node and using no processor, so its slot passes to the next request. The
+ * number of such overdue requests is bounded too, and does not grow under overload.
  */
 final class FairLane {
   static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
-  static final long TRIAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Also the lease while another node is stalled. */
+  static final long LEASE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   static final int MAX_QUEUE_LENGTH = 8192;
-  static final int MAX_OVERDUE_PER_SLOT = 7;
-  private static final int MAX_UNDEFERRED_PER_SLOT = 3;
-  private static final int MAX_SIMILAR_TIMEOUT_RATIO = 3;
+
+  /** The inverse weight of a turn in the mean. */
+  private static final int TURN_SMOOTHING = 4;
 
   private static final VirtualThreadSchedulerMXBean SCHEDULER =
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
+  /**
+   * The size of a lane.
+   *
+   * @param maxSlotCount the slots grow up to this while that raises throughput
+   * @param isLatencyBound whether a queue that stands is an overload, however short its delay
+   */
+  record Capacity(int minSlotCount, int maxSlotCount, int maxOverdueCount, boolean isLatencyBound) {}
+
   private enum State {
-    DEFERRED,
     QUEUED,
     RUNNING,
     OVERDUE,
     RELEASED
   }
 
+  private final Capacity capacity;
   private final AdaptiveLimit slots;
-  private final int maxOverdueCount;
+  private final BooleanSupplier hasStalledPeer;
   private final LongSupplier nanoClock;
   private final OverloadDetector detector;
-  private final SequencedSet<Claim> runningOldestFirst = new LinkedHashSet<>();
-  private final SequencedMap<String, SequencedSet<Claim>> roundRobinQueues = new LinkedHashMap<>();
-  private final SequencedMap<String, SequencedSet<Claim>> deferredClaimsByUser =
-      new LinkedHashMap<>();
-  private final SequencedSet<Claim> claimsAwaitingTrial = new LinkedHashSet<>();
-
-  /** The first claim of each request that is in its trial run. */
-  private final Set<Claim> trialClaims = new HashSet<>();
-
-  /** When the backlog of deferred claims formed, or last advanced other than by a trial run. */
-  private long backlogProgressNanos;
-
-  private long deferralCount;
+  private final Set<Claim> runningClaims = new LinkedHashSet<>();
+  private final SequencedMap<String, SequencedSet<Claim>> queuesByUser = new LinkedHashMap<>();
+  private long meanTurnNanos;
+  private long leaseCheckNanos;
   private int overdueCount;
   private int queueLength;
-  private boolean overloaded;
+  private boolean isOverloaded;
 
-  FairLane(int minSlotCount, int maxSlotCount, LongSupplier nanoClock) {
-    this(minSlotCount, maxSlotCount, () -> false, nanoClock);
-  }
-
-  FairLane(
-      int minSlotCount, int maxSlotCount, BooleanSupplier hasStalledPeer, LongSupplier nanoClock) {
+  FairLane(Capacity capacity, BooleanSupplier hasStalledPeer, LongSupplier nanoClock) {
+    this.capacity = capacity;
+    this.hasStalledPeer = hasStalledPeer;
+    this.nanoClock = nanoClock;
+    leaseCheckNanos = nanoClock.getAsLong();
     slots =
         new AdaptiveLimit(
-            minSlotCount,
-            maxSlotCount,
+            capacity.minSlotCount(),
+            capacity.maxSlotCount(),
             SCHEDULER::getQueuedVirtualThreadCount,
-            nanoClock.getAsLong());
-    maxOverdueCount = minSlotCount * MAX_OVERDUE_PER_SLOT;
-    this.nanoClock = nanoClock;
-    detector = new OverloadDetector(minSlotCount, hasStalledPeer, nanoClock.getAsLong());
+            leaseCheckNanos);
+    detector = new OverloadDetector(capacity.minSlotCount(), hasStalledPeer, leaseCheckNanos);
   }
 
-  /** Claims a slot for a new request, or returns null if the request must be refused. */
-  synchronized @Nullable Claim tryClaim(String user) {
+  /** Claims a slot for a request that enters the lane, or returns null if it must be refused. */
+  synchronized @Nullable Claim tryClaim(String user, long maxDelayNanos) {
     dispatch();
-    if (exceedsQueueShare(user)) {
+    if (queueLength > 0 && isDelayTooLong(user, maxDelayNanos)) {
       detector.recordRefusal(nanoClock.getAsLong());
       return null;
     }
     Claim claim = claim(user);
-    claim.refusable = true;
+    claim.isRefusable = true;
     return claim;
   }
 
-  /** Claims a slot for a request that was admitted earlier. */
-  Claim claim(String user) {
-    return claim(user, 0);
+  /** A new claim follows at most one more claim of each other user than its own user has queued. */
+  synchronized boolean isDelayTooLong(String user, long maxDelayNanos) {
+    SequencedSet<Claim> own = queuesByUser.get(user);
+    long precedingCount =
+        Math.min(queueLength, (long) queuesByUser.size() * (own == null ? 1 : own.size()));
+    return precedingCount >= MAX_QUEUE_LENGTH
+        || (precedingCount >= slots.getLimit()
+            && (isOverloaded || precedingCount * meanTurnNanos / slots.getLimit() > maxDelayNanos));
   }
 
-  /** timeoutNanos is the request's remaining time when it entered the lane. */
-  synchronized Claim claim(String user, long timeoutNanos) {
-    Claim claim = new Claim(user, timeoutNanos);
-    grantOrEnqueue(claim);
-    return claim;
-  }
-
-  /**
-   * Like {@link #claim}, but may defer the request. Returns null instead if a request that precedes
-   * it has been deferred for more than a third of timeoutNanos.
-   */
-  synchronized @Nullable Claim tryClaimDeferrable(String user, long timeoutNanos) {
-    Claim claim = new Claim(user, timeoutNanos);
-    if (!shouldDefer(claim)) {
-      grantOrEnqueue(claim);
-      return claim;
-    }
-    claim.deferralNanos = nanoClock.getAsLong();
-    if (hasStandingBacklog(claim)) {
-      return null;
-    }
-    if (deferredClaimsByUser.isEmpty()) {
-      backlogProgressNanos = claim.deferralNanos;
-    }
-    claim.deferralIndex = deferralCount++;
-    addDeferredClaim(claim);
-    claimsAwaitingTrial.add(claim);
-    return claim;
-  }
-
-  /**
-   * Claims the next slice of the request that entered with firstClaim. If that request is in its
-   * trial run, ends the run and defers the request again.
-   */
-  synchronized Claim claimAfterTrial(Claim firstClaim) {
-    if (!trialClaims.remove(firstClaim)) {
-      return claim(firstClaim.user, firstClaim.timeoutNanos);
-    }
-    Claim claim = new Claim(firstClaim.user, firstClaim.timeoutNanos);
-    claim.deferralNanos = firstClaim.deferralNanos;
-    claim.deferralIndex = firstClaim.deferralIndex;
-    addDeferredClaim(claim);
-    return claim;
-  }
-
-  /** Ends the trial run, if any, of the finished request that entered with firstClaim. */
-  synchronized void endTrial(Claim firstClaim) {
-    trialClaims.remove(firstClaim);
-  }
-
-  private void addDeferredClaim(Claim claim) {
-    claim.state = State.DEFERRED;
-    deferredClaimsByUser
-        .computeIfAbsent(
-            claim.user, _ -> new TreeSet<>(Comparator.comparingLong(other -> other.deferralIndex)))
-        .add(claim);
-  }
-
-  private void grantOrEnqueue(Claim claim) {
+  /** Claims a slot for a request that cannot be refused any more. */
+  synchronized Claim claim(String user) {
+    Claim claim = new Claim(user);
     if (queueLength == 0 && hasFreeSlot()) {
       claim.grant(nanoClock.getAsLong());
     } else {
-      claim.state = State.QUEUED;
-      roundRobinQueues.computeIfAbsent(claim.user, _ -> new LinkedHashSet<>()).add(claim);
+      queuesByUser.computeIfAbsent(user, _ -> new LinkedHashSet<>()).add(claim);
       queueLength++;
     }
+    return claim;
   }
 
-  private boolean shouldDefer(Claim claim) {
-    int maxQueueLength = slots.getLimit() * MAX_UNDEFERRED_PER_SLOT;
-    if (queueLength < maxQueueLength) {
-      return false;
-    }
-    SequencedSet<Claim> own = roundRobinQueues.get(claim.user);
-    return (own != null && own.size() >= maxQueueLength)
-        || exceedsEqualShare(claim, maxQueueLength + slots.getLimit());
-  }
-
-  /** Divides maxClaimCount among the users of running or queued claims with a similar timeout. */
-  private boolean exceedsEqualShare(Claim claim, int maxClaimCount) {
-    Set<String> users = new HashSet<>();
-    users.add(claim.user);
-    int ownCount = 1;
-    for (Claim other :
-        Iterables.concat(runningOldestFirst, Iterables.concat(roundRobinQueues.values()))) {
-      if (claim.hasSimilarTimeout(other)) {
-        users.add(other.user);
-        ownCount += other.user.equals(claim.user) ? 1 : 0;
-        if (ownCount > maxClaimCount / users.size()) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Ignores what the claim can overtake: requests that have had their trial run, and the backlogs
-   * of other users who are being served.
-   */
-  private boolean hasStandingBacklog(Claim claim) {
-    return deferredClaimsByUser.values().stream()
-        .flatMap(claims -> claims.stream().filter(claimsAwaitingTrial::contains).limit(1))
-        .filter(oldest -> claim.deferralNanos - oldest.deferralNanos > claim.timeoutNanos / 3)
-        .anyMatch(
-            oldest ->
-                oldest.user.equals(claim.user)
-                    || (claim.hasSimilarTimeout(oldest) && !isRunningOrQueued(oldest.user)));
-  }
-
-  private boolean isRunningOrQueued(String user) {
-    return roundRobinQueues.containsKey(user)
-        || runningOldestFirst.stream().anyMatch(claim -> claim.user.equals(user));
+  synchronized int getRunningCount() {
+    return runningClaims.size() + overdueCount;
   }
 
   synchronized AdmissionController.LaneLoad getLoad() {
     dispatch();
     return new AdmissionController.LaneLoad(
-        runningOldestFirst.size() + overdueCount,
-        queueLength + deferredClaimsByUser.values().stream().mapToInt(SequencedSet::size).sum(),
+        getRunningCount(),
+        queueLength,
         slots.getLimit(),
-        overloaded);
-  }
-
-  /** Past the queue's limit only users with less than an equal share of it may still join. */
-  private boolean exceedsQueueShare(String user) {
-    int limit = overloaded ? slots.getLimit() : MAX_QUEUE_LENGTH;
-    if (queueLength < limit) {
-      return false;
-    }
-    SequencedSet<Claim> own = roundRobinQueues.get(user);
-    return roundRobinQueues.size() >= 2 * limit
-        || (own != null && own.size() >= limit / roundRobinQueues.size());
+        isOverloaded || detector.hasRecentRefusal(nanoClock.getAsLong()));
   }
 
   private synchronized void dispatch() {
     long nowNanos = nanoClock.getAsLong();
-    while (queueLength > 0 && (hasFreeSlot() || expireLease(nowNanos))) {
-      Map.Entry<String, SequencedSet<Claim>> next = roundRobinQueues.pollFirstEntry();
+    if (queueLength > 0 && !isOverloaded && nowNanos - leaseCheckNanos >= LEASE_CHECK_NANOS) {
+      leaseCheckNanos = nowNanos;
+      expireLeases(nowNanos);
+    }
+    while (queueLength > 0 && hasFreeSlot()) {
+      Map.Entry<String, SequencedSet<Claim>> next = queuesByUser.pollFirstEntry();
       Claim claim = next.getValue().removeFirst();
       if (!next.getValue().isEmpty()) {
-        roundRobinQueues.put(next.getKey(), next.getValue());
+        queuesByUser.put(next.getKey(), next.getValue());
       }
       queueLength--;
       claim.grant(nowNanos);
     }
-    admitDeferredClaims(nowNanos);
-    startTrials(nowNanos);
+    if (capacity.isLatencyBound()) {
+      detectOverload(nowNanos);
+    }
+  }
+
+  private boolean hasFreeSlot() {
+    return runningClaims.size() < slots.getLimit();
+  }
+
+  private void expireLeases(long nowNanos) {
+    long leaseNanos = hasStalledPeer.getAsBoolean() ? LEASE_CHECK_NANOS : LEASE_NANOS;
+    Iterator<Claim> claims = runningClaims.iterator();
+    while (claims.hasNext() && overdueCount < capacity.maxOverdueCount()) {
+      Claim claim = claims.next();
+      if (nowNanos - claim.stepNanos >= leaseNanos) {
+        claims.remove();
+        claim.state = State.OVERDUE;
+        overdueCount++;
+      }
+    }
+  }
+
+  private void detectOverload(long nowNanos) {
     detector.observeQueue(queueLength, nowNanos);
-    boolean wasOverloaded = overloaded;
-    overloaded = detector.isOverloaded(!overloaded && !slots.isExhausted());
-    if (overloaded && !wasOverloaded) {
+    boolean wasOverloaded = isOverloaded;
+    isOverloaded = detector.isOverloaded(!isOverloaded && !slots.isExhausted());
+    if (isOverloaded && !wasOverloaded) {
       detector.recordRefusal(nowNanos);
       shedBacklog();
     }
   }
 
-  /** Serves users round-robin, and each user's claims in order. */
-  private void admitDeferredClaims(long nowNanos) {
-    while (!deferredClaimsByUser.isEmpty()) {
-      SequencedSet<Claim> deferred =
-          deferredClaimsByUser.values().stream()
-              .filter(claims -> !shouldDefer(claims.getFirst()))
-              .findFirst()
-              .orElse(null);
-      if (deferred == null) {
-        return;
-      }
-      Claim claim = deferred.getFirst();
-      deferredClaimsByUser.putLast(claim.user, deferred);
-      claim.removeDeferredClaim();
-      grantOrEnqueue(claim);
-      backlogProgressNanos = nowNanos;
-    }
-  }
-
-  /** Starts with the newest claim, so that a backlog of long requests does not delay it. */
-  private void startTrials(long nowNanos) {
-    while (!claimsAwaitingTrial.isEmpty()
-        && trialClaims.size() < slots.getLimit()
-        && nowNanos - backlogProgressNanos >= TRIAL_DELAY_NANOS) {
-      Claim claim = claimsAwaitingTrial.getLast();
-      trialClaims.add(claim);
-      claim.removeDeferredClaim();
-      grantOrEnqueue(claim);
-    }
-  }
-
-  private boolean hasFreeSlot() {
-    return runningOldestFirst.size() < slots.getLimit();
-  }
-
-  /**
-   * Refuses the oldest requests beyond each user's share, so that later ones do not wait for them.
-   */
+  /** Refuses the oldest requests beyond each user's share, so that later ones do not wait for them. */
   private void shedBacklog() {
-    int share = Math.max(1, slots.getLimit() / Math.max(1, roundRobinQueues.size()));
-    for (SequencedSet<Claim> queue : List.copyOf(roundRobinQueues.values())) {
+    int share = Math.max(1, slots.getLimit() / Math.max(1, queuesByUser.size()));
+    for (SequencedSet<Claim> queue : List.copyOf(queuesByUser.values())) {
       for (Claim claim : List.copyOf(queue)) {
-        if (queue.size() > share && claim.refusable) {
-          claim.refused = true;
+        if (queue.size() > share && claim.isRefusable) {
+          claim.isRefused = true;
           claim.state = State.RELEASED;
           claim.dequeueClaim();
         }
@@ -321,51 +192,26 @@ final class FairLane {
     }
   }
 
-  private boolean expireLease(long nowNanos) {
-    if (overloaded
-        || overdueCount >= maxOverdueCount
-        || runningOldestFirst.size() > slots.getLimit()
-        || nowNanos - runningOldestFirst.getFirst().grantNanos < LEASE_NANOS) {
-      return false;
-    }
-    runningOldestFirst.removeFirst().state = State.OVERDUE;
-    overdueCount++;
-    return true;
-  }
-
-  /** One request's position in the queue, and then its slot. */
+  /** One request's position in the queue, and then its turn in a slot. */
   final class Claim {
     private final String user;
-    private final long timeoutNanos;
     private final CountDownLatch leftQueue = new CountDownLatch(1);
     private State state = State.QUEUED;
-    private long deferralNanos;
-    private long deferralIndex;
-    private long grantNanos;
-    private boolean refusable;
-    private volatile boolean refused;
+    private boolean isRefusable;
+    private volatile long grantNanos;
+    private volatile long stepNanos;
+    private volatile boolean isRefused;
 
-    private Claim(String user, long timeoutNanos) {
+    private Claim(String user) {
       this.user = user;
-      this.timeoutNanos = timeoutNanos;
-    }
-
-    private boolean hasSimilarTimeout(Claim other) {
-      return Math.max(timeoutNanos, other.timeoutNanos) / MAX_SIMILAR_TIMEOUT_RATIO
-          <= Math.min(timeoutNanos, other.timeoutNanos);
     }
 
     private void grant(long nowNanos) {
       state = State.RUNNING;
       grantNanos = nowNanos;
-      runningOldestFirst.add(this);
+      stepNanos = nowNanos;
+      runningClaims.add(this);
       leftQueue.countDown();
-    }
-
-    boolean isDeferred() {
-      synchronized (FairLane.this) {
-        return state == State.DEFERRED;
-      }
     }
 
     boolean isQueued() {
@@ -378,7 +224,7 @@ final class FairLane {
      */
     boolean awaitSlot(Deadline deadline, long maxWaitNanos) {
       if (!isQueued()) {
-        return !refused;
+        return !isRefused;
       }
       long startNanos = nanoClock.getAsLong();
       Runnable canceller = this::release;
@@ -386,9 +232,10 @@ final class FairLane {
       try {
         // Leases expire without an event, so a waiter searches for expired ones itself.
         while (!leftQueue.await(
-            Math.min(LEASE_NANOS, deadline.getRemainingNanos()), TimeUnit.NANOSECONDS)) {
+            Math.min(Math.min(LEASE_NANOS / 4, maxWaitNanos), deadline.getRemainingNanos()),
+            TimeUnit.NANOSECONDS)) {
           deadline.check();
-          if (nanoClock.getAsLong() - startNanos > maxWaitNanos) {
+          if (nanoClock.getAsLong() - startNanos >= maxWaitNanos) {
             return false;
           }
           dispatch();
@@ -400,36 +247,27 @@ final class FairLane {
         deadline.removeCancelListener(canceller);
       }
       deadline.check();
-      return !refused;
+      return !isRefused;
     }
 
-    /** Returns whether this claim has run for sliceNanos while others wait. */
-    boolean shouldYield(long sliceNanos) {
-      synchronized (FairLane.this) {
-        return state == State.OVERDUE
-            || (state == State.RUNNING && queueLength > 0 && getRunningNanos() >= sliceNanos);
+    /** Renews the lease, and returns the time since the slot was granted. */
+    long recordStep() {
+      if (isQueued()) {
+        return 0;
       }
-    }
-
-    /** Returns the time since this claim was granted its slot. */
-    long getRunningNanos() {
-      synchronized (FairLane.this) {
-        return nanoClock.getAsLong() - grantNanos;
-      }
+      stepNanos = nanoClock.getAsLong();
+      return stepNanos - grantNanos;
     }
 
     /** Frees the slot or leaves the queue. Idempotent. */
     void release() {
       synchronized (FairLane.this) {
         switch (state) {
-          case DEFERRED -> {
-            removeDeferredClaim();
-            leftQueue.countDown();
-          }
           case QUEUED -> dequeueClaim();
           case RUNNING -> {
+            meanTurnNanos += (nanoClock.getAsLong() - grantNanos - meanTurnNanos) / TURN_SMOOTHING;
             recordCompletion();
-            runningOldestFirst.remove(this);
+            runningClaims.remove(this);
           }
           case OVERDUE -> {
             recordCompletion();
@@ -444,23 +282,14 @@ final class FairLane {
 
     private void recordCompletion() {
       detector.recordCompletion();
-      slots.recordCompletion(runningOldestFirst.size(), queueLength > 0, nanoClock.getAsLong());
-    }
-
-    private void removeDeferredClaim() {
-      SequencedSet<Claim> deferred = requireNonNull(deferredClaimsByUser.get(user));
-      deferred.remove(this);
-      claimsAwaitingTrial.remove(this);
-      if (deferred.isEmpty()) {
-        deferredClaimsByUser.remove(user);
-      }
+      slots.recordCompletion(runningClaims.size(), queueLength > 0, nanoClock.getAsLong());
     }
 
     private void dequeueClaim() {
-      SequencedSet<Claim> own = requireNonNull(roundRobinQueues.get(user));
+      SequencedSet<Claim> own = requireNonNull(queuesByUser.get(user));
       own.remove(this);
       if (own.isEmpty()) {
-        roundRobinQueues.remove(user);
+        queuesByUser.remove(user);
       }
       queueLength--;
       leftQueue.countDown();

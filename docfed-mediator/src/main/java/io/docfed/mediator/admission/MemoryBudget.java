@@ -1,5 +1,6 @@
 package io.docfed.mediator.admission;
 
+import io.docfed.model.memory.MemoryPool;
 import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,19 +21,20 @@ final class MemoryBudget {
   private static final int INTERACTIVE_MULTIPLE_OF_FREE = 8;
   private static final int BULK_MULTIPLE_OF_FREE = 3;
 
+  private final MemoryPool pool;
   private final long reservableBytes;
   private final long maxRequestBytes;
   private final Map<String, Long> reservedBytesByUser = new HashMap<>();
   private long reservedBytes;
   private long waitingBytes;
   private final Map<String, Long> responseBytesByUser = new HashMap<>();
-  private long responseBytes;
 
   MemoryBudget(long reservableBytes) {
-    this(reservableBytes, reservableBytes / 2);
+    this(reservableBytes, reservableBytes / 2, MemoryPool.createRoot(Long.MAX_VALUE));
   }
 
-  MemoryBudget(long reservableBytes, long maxRequestBytes) {
+  MemoryBudget(long reservableBytes, long maxRequestBytes, MemoryPool parent) {
+    pool = parent.createChild(addHeadroom(reservableBytes));
     this.reservableBytes = reservableBytes;
     this.maxRequestBytes = maxRequestBytes;
   }
@@ -137,21 +139,19 @@ final class MemoryBudget {
 
   synchronized void adjustResponseBytes(String user, long deltaBytes) {
     if (deltaBytes != 0) {
-      responseBytes += deltaBytes;
       adjustUserBytes(responseBytesByUser, user, deltaBytes);
     }
   }
 
   private synchronized long getFreeBytesWithHeadroom() {
     // The cap keeps one large waiting reservation from excluding all other requests.
-    return addHeadroom(reservableBytes)
-        - reservedBytes
-        - responseBytes
+    return pool.getFreeBytes()
         - Math.min(waitingBytes, reservableBytes / 4);
   }
 
   private synchronized void adjustUserBytes(
       Map<String, Long> bytesByUser, String user, long deltaBytes) {
+    pool.addUsedBytes(deltaBytes);
     bytesByUser.merge(user, deltaBytes, (old, delta) -> old + delta == 0 ? null : old + delta);
     if (deltaBytes < 0) {
       notifyAll();

@@ -48,6 +48,10 @@ final class OverloadDetector {
     lastRefusalNanos = nowNanos;
   }
 
+  boolean hasRecentRefusal(long nowNanos) {
+    return nowNanos - lastRefusalNanos < OVERLOAD_RESET_NANOS;
+  }
+
   /**
    * Waits longer while more slots may still raise throughput, but not for as long as a slow probe
    * can take.
@@ -63,7 +67,7 @@ final class OverloadDetector {
     if (nowNanos - windowStartNanos < WINDOW_NANOS) {
       return;
     }
-    if (nowNanos - lastRefusalNanos >= OVERLOAD_RESET_NANOS
+    if (!hasRecentRefusal(nowNanos)
         && (minQueueLength == 0 || hasStalledPeer.getAsBoolean())) {
       congestedWindowCount = 0;
       congestedCompletionCount = 0;

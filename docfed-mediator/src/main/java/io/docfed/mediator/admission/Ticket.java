@@ -1,5 +1,6 @@
 package io.docfed.mediator.admission;
 
+import static io.docfed.mediator.admission.SlotHolder.createOverloaded;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.mediator.read.QueryContext;
@@ -24,22 +25,20 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   static final long BULK_PROCESSED_IDS = 4_000_000;
   static final long BULK_COMPUTED_SLICES = 100;
   static final long BULK_SUBQUERIES = 2000;
-  static final long BULK_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  static final long TRIAL_SLOT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long MAX_QUEUE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Above these, a query that is also slow beside others counts as heavy. */
+  static final long MEDIUM_PROCESSED_IDS = 50_000;
+
+  private static final long MEDIUM_SOURCE_BYTES = 4 << 20;
+  private static final long MEDIUM_COMPUTED_SLICES = 20;
+
   private static final long MAX_SMALL_ROUND_BYTES = 1 << 20;
   private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(2);
 
   private final String user;
-  private final FairLane bulkLane;
+  private final SlotHolder slot;
   private final MemoryBudget memory;
-  private FairLane lane;
-  private FairLane.@Nullable Claim claim;
-  private FairLane.@Nullable Claim firstBulkClaim;
-  private long bulkSlotNanos;
-  private boolean bulk;
-  private boolean isEnteringBulkLane;
-  private long bulkTimeoutNanos;
+
   private boolean finished;
   private long reservedBytes;
   private long usedBytes;
@@ -51,47 +50,32 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
 
   private long outputBytes;
 
-  Ticket(String user, FairLane firstLane, FairLane bulkLane, MemoryBudget memory) {
+  private boolean isEnqueued;
+
+  Ticket(String user, SlotHolder slot, MemoryBudget memory) {
     this.user = user;
-    this.lane = firstLane;
-    this.bulkLane = bulkLane;
+    this.slot = slot;
     this.memory = memory;
   }
 
   /** Joins the queue, or throws OVERLOADED. */
   public synchronized void enqueue() {
-    if (claim != null) {
-      return;
-    }
-    claim = memory.tryReserve(user, 0, false) ? lane.tryClaim(user) : null;
-    if (claim == null) {
+    if (!(isEnqueued || memory.tryReserve(user, 0, false)) || !slot.tryEnqueue()) {
       throw createOverloaded(
           "the mediator is overloaded: no queue entry or memory is available for user " + user);
     }
+    isEnqueued = true;
   }
 
   /** Enqueues if needed and waits for a slot. Throws OVERLOADED if the queue does not advance. */
   public void awaitAdmission(Deadline deadline) {
-    FairLane.Claim first;
-    synchronized (this) {
-      enqueue();
-      first = requireNonNull(claim);
-    }
-    if (!first.awaitSlot(deadline, MAX_QUEUE_WAIT_NANOS)) {
-      throw createOverloaded(
-          "the mediator is overloaded: the queued request was shed, or got no slot within %d s"
-              .formatted(TimeUnit.NANOSECONDS.toSeconds(MAX_QUEUE_WAIT_NANOS)));
-    }
+    enqueue();
+    slot.awaitAdmission(deadline);
   }
 
   @Override
   public boolean admitWork(QueryContext context) {
-    if (context.getBytesFromSources() > BULK_SOURCE_BYTES
-        || context.getProcessedIdCount() > BULK_PROCESSED_IDS
-        || context.getComputedSliceCount() > BULK_COMPUTED_SLICES
-        || context.getSubqueryCount() > BULK_SUBQUERIES) {
-      moveToBulkLane();
-    }
+    slot.recordStep(classifyWork(context), context.getDeadline().getRemainingNanos());
     if (!isBulk()) {
       return false;
     }
@@ -101,73 +85,46 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
     return true;
   }
 
-  /** Counts bytes streamed to the client, which also move a request to the bulk lane. */
+  private static SlotHolder.Work classifyWork(QueryContext context) {
+    long byteCount = context.getBytesFromSources();
+    long idCount = context.getProcessedIdCount();
+    long sliceCount = context.getComputedSliceCount();
+    if (byteCount > BULK_SOURCE_BYTES
+        || idCount > BULK_PROCESSED_IDS
+        || sliceCount > BULK_COMPUTED_SLICES
+        || context.getSubqueryCount() > BULK_SUBQUERIES) {
+      return SlotHolder.Work.HEAVY;
+    }
+    return byteCount > MEDIUM_SOURCE_BYTES
+            || idCount > MEDIUM_PROCESSED_IDS
+            || sliceCount > MEDIUM_COMPUTED_SLICES
+        ? SlotHolder.Work.MEDIUM
+        : SlotHolder.Work.LIGHT;
+  }
+
+  /** Counts bytes streamed to the client, which also make a request heavy. {@link #resume} follows. */
   public synchronized void recordOutput(long byteCount) {
     outputBytes += byteCount;
-    if (outputBytes > BULK_OUTPUT_BYTES) {
-      moveToBulkLane();
-    }
+    slot.recordOutput();
+    slot.recordStep(outputBytes > BULK_OUTPUT_BYTES ? SlotHolder.Work.HEAVY : SlotHolder.Work.LIGHT, Long.MAX_VALUE);
   }
 
   /** Frees the slot. */
-  public synchronized void suspend() {
-    if (claim != null) {
-      claim.release();
-      claim = null;
-    }
+  public void suspend() {
+    slot.suspend();
   }
 
-  /** Returns once the request holds a slot. Bulk work first lets waiting work have a slice. */
+  /** Returns once the request holds a slot. */
   public void resume(Deadline deadline) {
-    FairLane.Claim current;
-    long minRemainingNanos;
-    synchronized (this) {
-      if (finished) {
-        return;
-      }
-      FairLane.Claim previous = claim;
-      if (previous == null) {
-        if (isEnteringBulkLane) {
-          bulkTimeoutNanos = deadline.getRemainingNanos();
-        }
-        claim =
-            isEnteringBulkLane && outputBytes == 0
-                ? lane.tryClaimDeferrable(user, bulkTimeoutNanos)
-                : lane.claim(user, bulkTimeoutNanos);
-        if (isEnteringBulkLane) {
-          firstBulkClaim = claim;
-        }
-      } else if (bulk && previous.shouldYield(BULK_SLICE_NANOS)) {
-        bulkSlotNanos += previous.getRunningNanos();
-        // In this order, no deferred request takes this one's position in the queue.
-        claim =
-            firstBulkClaim != null && bulkSlotNanos >= TRIAL_SLOT_NANOS && outputBytes == 0
-                ? lane.claimAfterTrial(firstBulkClaim)
-                : lane.claim(user, bulkTimeoutNanos);
-        previous.release();
-      }
-      current = claim;
-      minRemainingNanos = bulkTimeoutNanos / 3;
-      isEnteringBulkLane = current == null;
-    }
-    if (current == null
-        || !current.awaitSlot(
-            deadline,
-            current.isDeferred()
-                ? deadline.getRemainingNanos() - minRemainingNanos
-                : Long.MAX_VALUE)) {
-      throw createOverloaded(
-          "the mediator is overloaded: too many heavy queries precede that of user %s"
-              .formatted(user));
-    }
+    slot.resume(deadline);
   }
 
-  public synchronized boolean isBulk() {
-    return bulk;
+  public boolean isBulk() {
+    return slot.isBulk();
   }
 
-  public synchronized boolean isQueued() {
-    return claim != null && claim.isQueued();
+  public boolean isQueued() {
+    return slot.isQueued();
   }
 
   @Override
@@ -181,11 +138,9 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   }
 
   private void reserveMemory(long byteCount, Duration timeout) {
-    boolean isBulk;
     long missingBytes;
     boolean isNearRetained;
     synchronized (this) {
-      isBulk = bulk;
       missingBytes = Math.max(0, usedBytes + byteCount - reservedBytes);
       isNearRetained = usedBytes + byteCount < retainedBytes + retainedBytes / 2;
       if (usedBytes + byteCount > memory.getMaxRequestBytes()) {
@@ -193,7 +148,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
       }
     }
     if (!(isNearRetained && memory.tryExtendRetained(user, missingBytes))
-        && !memory.reserve(user, missingBytes, isBulk, timeout)) {
+        && !memory.reserve(user, missingBytes, isBulk(), timeout)) {
       throw createOverloaded(
           "the mediator's memory budget is exhausted: user %s could not reserve memory within %d ms"
               .formatted(user, timeout.toMillis()));
@@ -260,10 +215,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   /** Frees the slot, and all memory but the bytes that the client has yet to read. */
   public synchronized void finishWork(long unsentBytes) {
     finished = true;
-    if (firstBulkClaim != null) {
-      bulkLane.endTrial(firstBulkClaim);
-    }
-    suspend();
+    slot.finish();
     releaseResponseMemory();
     setReservedBytes(unsentBytes);
   }
@@ -271,15 +223,6 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
   @Override
   public void close() {
     finishWork(0);
-  }
-
-  private synchronized void moveToBulkLane() {
-    if (!bulk) {
-      suspend();
-      bulk = true;
-      isEnteringBulkLane = true;
-      lane = bulkLane;
-    }
   }
 
   private void updateReservedBytes() {
@@ -305,7 +248,4 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
             .formatted(memory.getMaxRequestBytes()));
   }
 
-  private static DocfedException createOverloaded(String reason) {
-    return new DocfedException(ErrorCode.OVERLOADED, reason + "; retry later");
-  }
 }

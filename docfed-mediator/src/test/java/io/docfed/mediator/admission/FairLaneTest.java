@@ -1,5 +1,6 @@
 package io.docfed.mediator.admission;
 
+import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,15 +13,23 @@ import org.junit.jupiter.api.Test;
 
 class FairLaneTest {
   private static final long MILLISECOND = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MAX_OVERDUE_PER_SLOT = 7;
 
   private long nowNanos;
-  private final FairLane lane = new FairLane(4, 4, () -> nowNanos);
+  private final FairLane lane = createLane(4, () -> false);
   private final Deque<FairLane.Claim> admitted = new ArrayDeque<>();
   private int refusalCount;
 
+  private FairLane createLane(int slotCount, BooleanSupplier hasStalledPeer) {
+    return new FairLane(
+        new FairLane.Capacity(slotCount, slotCount, slotCount * MAX_OVERDUE_PER_SLOT, true),
+        hasStalledPeer,
+        () -> nowNanos);
+  }
+
   private void offer(String user, int count) {
     for (int i = 0; i < count; i++) {
-      FairLane.Claim claim = lane.tryClaim(user);
+      FairLane.Claim claim = lane.tryClaim(user, Long.MAX_VALUE);
       if (claim == null) {
         refusalCount++;
       } else {
@@ -77,8 +86,8 @@ class FairLaneTest {
   void admitsALightUserWhileAHeavyOneIsRefused() {
     simulate(1000, 20, 2);
     offer("heavy", 2);
-    assertThat(lane.tryClaim("heavy")).isNull();
-    assertThat(lane.tryClaim("light")).isNotNull();
+    assertThat(lane.tryClaim("heavy", Long.MAX_VALUE)).isNull();
+    assertThat(lane.tryClaim("light", Long.MAX_VALUE)).isNotNull();
   }
 
   @Test
@@ -92,7 +101,7 @@ class FairLaneTest {
 
   @Test
   void refusesNothingWhileBlockedRequestsTakeTheSlotsAndOnlyAFewOthersFinish() {
-    FairLane wideLane = new FairLane(32, 32, () -> nowNanos);
+    FairLane wideLane = createLane(32, () -> false);
     for (int i = 0; i < 31; i++) {
       assertThat(wideLane.claim("user").isQueued()).isFalse();
     }
@@ -104,13 +113,13 @@ class FairLaneTest {
       admitted.remove().release();
     }
     assertThat(wideLane.getLoad().queued()).isGreaterThan(32);
-    assertThat(wideLane.tryClaim("user")).isNotNull();
+    assertThat(wideLane.tryClaim("user", Long.MAX_VALUE)).isNotNull();
   }
 
   @Test
   void refusesNothingWhileRequestsForAStalledPeerLeaveOneSlotToTheOthers() {
     AtomicBoolean isStalled = new AtomicBoolean(true);
-    FairLane stalledLane = new FairLane(4, 4, isStalled::get, () -> nowNanos);
+    FairLane stalledLane = createLane(4, isStalled::get);
     for (int i = 0; i < 3; i++) {
       assertThat(stalledLane.claim("user").isQueued()).isFalse();
     }
@@ -141,8 +150,31 @@ class FairLaneTest {
     nowNanos += FairLane.LEASE_NANOS;
     assertThat(lane.getLoad().running()).isEqualTo(8);
     simulate(10_000, 1, 0);
-    assertThat(lane.getLoad().running()).isEqualTo(4 * (1 + FairLane.MAX_OVERDUE_PER_SLOT));
+    assertThat(lane.getLoad().running()).isEqualTo(4 * (1 + MAX_OVERDUE_PER_SLOT));
     assertThat(lane.getLoad().queued()).isEqualTo(FairLane.MAX_QUEUE_LENGTH);
+  }
+
+  @Test
+  void keepsTheSlotOfARequestThatMakesSteps() {
+    offer("heavy", 8);
+
+    for (int i = 0; i < 10; i++) {
+      nowNanos += FairLane.LEASE_NANOS / 2;
+      admitted.forEach(FairLane.Claim::recordStep);
+      assertThat(lane.getLoad().running()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void reassignsSlotsSoonerWhileAPeerIsStalled() {
+    FairLane stalledLane = createLane(1, () -> true);
+    assertThat(stalledLane.claim("user").isQueued()).isFalse();
+    FairLane.Claim next = stalledLane.claim("user");
+
+    nowNanos += FairLane.LEASE_CHECK_NANOS;
+
+    assertThat(stalledLane.getLoad().running()).isEqualTo(2);
+    assertThat(next.isQueued()).isFalse();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.docfed.mediator.admission;
 
+import io.docfed.model.memory.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,8 +15,9 @@ import org.junit.jupiter.api.Test;
 class TicketTest {
   private static final long BUDGET_BYTES = 1000;
 
+  private final MemoryPool pool = MemoryPool.createRoot(2 * BUDGET_BYTES);
   private final AdmissionController admission =
-      new AdmissionController(new AdmissionLimits(1, 1, 1, BUDGET_BYTES), () -> false, () -> 0);
+      new AdmissionController(new AdmissionLimits(1, 1, 1, BUDGET_BYTES), () -> false, pool, () -> 0);
   private final Deadline deadline = Deadline.after(Duration.ofSeconds(30));
 
   private Ticket enqueueQuery(String user) {
@@ -110,6 +112,21 @@ class TicketTest {
             DocfedException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.OVERLOADED));
     enqueueQuery("b").reserveMemoryNow(50);
     assertThat(admission.getReservedBytes()).isEqualTo(930);
+  }
+
+  @Test
+  void requestsAndOtherConsumersTogetherStayWithinThePool() {
+    MemoryPool other = pool.createChild(2 * BUDGET_BYTES);
+    Ticket ticket = enqueueQuery("a");
+    assertThat(other.tryReserve(1700)).isTrue();
+
+    ticket.reserveMemoryNow(200);
+
+    assertThatThrownBy(() -> ticket.reserveMemoryNow(200))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThat(other.tryReserve(200)).isFalse();
+    ticket.close();
+    assertThat(other.tryReserve(300)).isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.docfed.server.request;
 
+import io.docfed.model.memory.MemoryPool;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.mediator.admission.AdmissionController;
@@ -43,6 +44,7 @@ public final class ServerMetrics {
     new ProcessorMetrics().bindTo(registry);
     Gauge.builder("docfed.connections", connectionCount).register(registry);
     Gauge.builder("docfed.reserved.memory.bytes", admission::getReservedBytes).register(registry);
+    Gauge.builder("docfed.memory.pool.free.bytes", MemoryPool.PROCESS::getFreeBytes).register(registry);
     for (String lane : admission.getLaneLoads().keySet()) {
       Supplier<AdmissionController.LaneLoad> load =
           () -> requireNonNull(admission.getLaneLoads().get(lane));

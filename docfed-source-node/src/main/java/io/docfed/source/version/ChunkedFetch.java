@@ -1,5 +1,6 @@
 package io.docfed.source.version;
 
+import io.docfed.model.memory.HeapShare;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -18,7 +19,7 @@ import java.util.function.Function;
 final class ChunkedFetch {
   /** The result, its growing buffer and its encoding are on the heap together. */
   private static final int MAX_BYTES =
-      (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
+      (int) Math.min(1 << 30, HeapShare.CHUNKED_FETCH.getMaxBytes());
 
   /** A process holds one such document at a time. */
   private static final Semaphore PERMIT = new Semaphore(1, true);

@@ -1,5 +1,7 @@
 package io.docfed.source.version;
 
+import io.docfed.model.memory.MemoryPool;
+import io.docfed.model.memory.HeapShare;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -35,7 +37,7 @@ final class History {
   private static final String STATE_KEY = "history";
 
   private static final HeapBudget RESIDENT_BUDGET =
-      new HeapBudget(Math.min(Runtime.getRuntime().maxMemory() / 40, 32 << 20));
+      new HeapBudget(MemoryPool.PROCESS.createChild(Math.min(HeapShare.VERSION_HISTORY.getMaxBytes(), 32 << 20)));
 
   /** The heap size of a revision beside its record. */
   private static final int REVISION_BYTES = 128;

@@ -1,5 +1,8 @@
 package io.docfed.source.store;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.lang.ref.Cleaner;
+import io.docfed.model.memory.MemoryPool;
 import com.google.common.collect.MapMaker;
 import java.util.Collections;
 import java.util.Set;
@@ -10,40 +13,43 @@ import java.util.Set;
  * the sum stays below twice the limit. Thread-safe.
  */
 public final class HeapBudget {
-  private final long maxBytes;
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  private final MemoryPool pool;
 
   /** An account ends when its owner is garbage-collected. */
   private final Set<Account> accounts =
       Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
-  public HeapBudget(long maxBytes) {
-    this.maxBytes = maxBytes;
+  public HeapBudget(MemoryPool pool) {
+    this.pool = pool;
   }
 
   public long getMaxBytes() {
-    return maxBytes;
+    return pool.getMaxBytes();
   }
 
   public Account openAccount() {
     Account account = new Account();
     accounts.add(account);
+    AtomicLong byteCount = account.byteCount;
+    CLEANER.register(account, () -> pool.addUsedBytes(-byteCount.get()));
     return account;
   }
 
   /** The bytes of one store. */
   public final class Account {
-    private volatile long byteCount;
+    private final AtomicLong byteCount = new AtomicLong();
 
     private Account() {}
 
     public void setByteCount(long newByteCount) {
-      byteCount = newByteCount;
+      pool.addUsedBytes(newByteCount - byteCount.getAndSet(newByteCount));
     }
 
     /** Returns whether the owner must free memory. */
     public boolean exceedsLimit() {
-      return byteCount > maxBytes / accounts.size()
-          && accounts.stream().mapToLong(account -> account.byteCount).sum() > maxBytes;
+      return pool.getFreeBytes() < 0 && byteCount.get() > getMaxBytes() / accounts.size();
     }
   }
 }

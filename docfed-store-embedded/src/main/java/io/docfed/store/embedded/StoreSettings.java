@@ -1,5 +1,7 @@
 package io.docfed.store.embedded;
 
+import io.docfed.model.memory.MemoryPool;
+import io.docfed.model.memory.HeapShare;
 import io.docfed.source.store.HeapBudget;
 import io.docfed.store.embedded.segment.SegmentWriter;
 
@@ -24,13 +26,12 @@ record StoreSettings(
     HeapBudget deltaBudget) {
   private static final int ROWS_PER_FLUSHED_DOCUMENT = 16;
   private static final int CHANGES_PER_FLUSHED_DOCUMENT = 8;
-  private static final int HEAP_FRACTION = 8;
 
   /** Rows of about 300 bytes then take at most a seventh of the heap. */
   private static final int HEAP_BYTES_PER_DELTA_ROW = 2048;
 
   private static final HeapBudget SHARED_DELTA_BUDGET =
-      new HeapBudget(Runtime.getRuntime().maxMemory() / HEAP_FRACTION);
+      new HeapBudget(MemoryPool.PROCESS.createChild(HeapShare.UNFLUSHED_CHANGES));
 
   /** The delta is flushed in the background at this fraction of its budget. */
   private static final int FLUSH_BYTES_DIVISOR = 2;
@@ -52,7 +53,7 @@ record StoreSettings(
 
   /** Segments are as large as the heap allows, since each one adds a fixed cost to a search. */
   static StoreSettings createDefault() {
-    long heapBytes = Math.min(Runtime.getRuntime().maxMemory() / HEAP_FRACTION, 256L << 20);
+    long heapBytes = Math.min(SHARED_DELTA_BUDGET.getMaxBytes(), 256L << 20);
     return new StoreSettings(
         512,
         1024,

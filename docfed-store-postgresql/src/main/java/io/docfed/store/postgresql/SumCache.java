@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import io.docfed.model.memory.HeapShare;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
@@ -53,7 +54,7 @@ final class SumCache {
             field ->
                 new SumCache(
                     new Output.ItemSum(Atom.of(schema.getFragment(field.fragmentIndex())), field),
-                    Runtime.getRuntime().maxMemory() / 16 / fields.size()))
+                    HeapShare.STORED_SUMS.getMaxBytes() / fields.size()))
         .toList();
   }
 

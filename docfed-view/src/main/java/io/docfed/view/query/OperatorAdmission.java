@@ -1,5 +1,6 @@
 package io.docfed.view.query;
 
+import io.docfed.model.memory.HeapShare;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.mediator.read.QueryContext;
@@ -26,7 +27,7 @@ final class OperatorAdmission {
   /** Each lane has an eighth of the heap. */
   static final OperatorAdmission PROCESS =
       new OperatorAdmission(
-          Math.clamp(Runtime.getRuntime().maxMemory() / 8 / BYTES_PER_SEARCH, 1, 1024),
+          Math.clamp(HeapShare.VIEW_OPERATORS.getMaxBytes() / BYTES_PER_SEARCH, 1, 1024),
           Duration.ofMillis(100));
 
   /** Only reserves memory. */

@@ -1,5 +1,7 @@
 package io.docfed.view.query;
 
+import io.docfed.model.memory.MemoryPool;
+import io.docfed.model.memory.HeapShare;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.admission.AdmissionLimits;
 import io.docfed.mediator.admission.Ticket;
@@ -42,7 +44,7 @@ final class SliceVisitor {
 
   /** The memory for evaluation on the threads that no mediator's query meters. */
   private static final AdmissionController MEMORY =
-      new AdmissionController(new AdmissionLimits(1, 1, 1, Runtime.getRuntime().maxMemory() / 4));
+      new AdmissionController(new AdmissionLimits(1, 1, 1, HeapShare.VIEW_EVALUATION.getMaxBytes()), () -> false, MemoryPool.PROCESS);
 
   private static final ScopedValue<OperatorAdmission> ADMISSION = ScopedValue.newInstance();
 

@@ -1,5 +1,6 @@
 package io.docfed.source.node.apply;
 
+import io.docfed.model.memory.HeapShare;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class LogPrefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(LogPrefetcher.class);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
-  private static final long MAX_IMPORTED_ID_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MAX_IMPORTED_ID_BYTES = HeapShare.PENDING_IMPORT_IDS.getMaxBytes();
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Shard shard;

@@ -1,5 +1,7 @@
 package io.docfed.source.node.apply;
 
+import io.docfed.model.memory.MemoryPool;
+import io.docfed.model.memory.HeapShare;
 import com.google.common.collect.Iterables;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
@@ -29,12 +31,12 @@ final class PendingAmendment implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PendingAmendment.class);
 
   /** Limits the {@link Row#estimateBytes} of all loaded amendments in the process. */
-  private static final long MAX_TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 5;
+  private static final long MAX_TOTAL_BYTES = HeapShare.PENDING_ROWS.getMaxBytes();
 
   /** Estimates what a row takes beside its after-image. */
   private static final int KEY_BYTES = 48;
 
-  private static final AtomicLong TOTAL_BYTES = new AtomicLong();
+  private static final MemoryPool MEMORY = MemoryPool.PROCESS.createChild(MAX_TOTAL_BYTES);
 
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -124,14 +126,14 @@ final class PendingAmendment implements AutoCloseable {
 
   private synchronized void reserveBytes(long byteCount) {
     reservedBytes += byteCount;
-    long totalBytes = TOTAL_BYTES.addAndGet(byteCount);
+    MEMORY.addUsedBytes(byteCount);
     if (isClosed) {
       throw new CancellationException("it is no longer pending");
     }
     if (reservedBytes > MAX_TOTAL_BYTES) {
       throw new CancellationException("its rows exceed " + MAX_TOTAL_BYTES + " bytes");
     }
-    if (totalBytes > MAX_TOTAL_BYTES) {
+    if (MEMORY.getFreeBytes() < 0) {
       throw new DocfedException(
           ErrorCode.OVERLOADED, "the pending rows exceed " + MAX_TOTAL_BYTES + " bytes");
     }
@@ -139,7 +141,7 @@ final class PendingAmendment implements AutoCloseable {
 
   /** Returns the memory that the pending amendments of this process have reserved. */
   static long getTotalBytes() {
-    return TOTAL_BYTES.get();
+    return MEMORY.getUsedBytes();
   }
 
   /** Keeps the rows' memory reserved, also after {@link #close}, until {@link #release}. */
@@ -166,7 +168,7 @@ final class PendingAmendment implements AutoCloseable {
   }
 
   private synchronized void releaseBytes() {
-    TOTAL_BYTES.addAndGet(-reservedBytes);
+    MEMORY.addUsedBytes(-reservedBytes);
     reservedBytes = 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.docfed.source.node.apply;
 
+import io.docfed.model.memory.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -32,7 +33,7 @@ public final class PendingCommits implements AutoCloseable {
   private static final int MAX_COMMIT_COUNT = 8192;
 
   /** Limits the rows that commits hold inline. Their encoding is smaller than this estimate. */
-  static final long MAX_INLINE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  static final long MAX_INLINE_BYTES = HeapShare.PENDING_COMMITS.getMaxBytes();
 
   /** Prepares wait beyond this share of either limit, because reads need the rest. */
   private static final double MAX_PREPARE_SHARE = 0.25;

@@ -1,5 +1,7 @@
 package io.docfed.store.embedded.segment;
 
+import io.docfed.model.memory.MemoryPool;
+import io.docfed.model.memory.HeapShare;
 import com.google.common.math.IntMath;
 import java.math.RoundingMode;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,8 +21,7 @@ final class RankedBitmap {
   private static final int WORDS_PER_GROUP = 1 << (GROUP_BITS - WORD_BITS);
   private static final int MAX_HINT_BITS = 7;
   private static final int READ_ELEMENT_COUNT = 1 << 15;
-  private static final AtomicLong AVAILABLE_BYTES =
-      new AtomicLong(Runtime.getRuntime().maxMemory() / 4);
+  private static final MemoryPool MEMORY = MemoryPool.PROCESS.createChild(HeapShare.ID_BITMAPS);
 
   private final long min;
   private final long[] words;
@@ -77,15 +78,16 @@ final class RankedBitmap {
         (long) groupCount * (WORDS_PER_GROUP * Long.BYTES + Integer.BYTES)
             + (long) (count >> getHintBits(count, groupCount)) * Integer.BYTES;
     RankedBitmap bitmap = null;
+    MEMORY.addUsedBytes(byteCount);
     try {
-      if (AVAILABLE_BYTES.addAndGet(-byteCount) >= 0) {
+      if (MEMORY.getFreeBytes() >= 0) {
         RankedBitmap copy =
             validator.runRead(() -> new RankedBitmap(array, count, min, groupCount, byteCount));
         bitmap = copy.ranks[groupCount] == count ? copy : null;
       }
       return bitmap;
     } finally {
-      AVAILABLE_BYTES.addAndGet(bitmap == null ? byteCount : 0);
+      MEMORY.addUsedBytes(bitmap == null ? -byteCount : 0);
     }
   }
 
@@ -95,7 +97,7 @@ final class RankedBitmap {
 
   /** Returns the bitmap's share of the heap. */
   static void release(@Nullable RankedBitmap bitmap) {
-    AVAILABLE_BYTES.addAndGet(bitmap == null ? 0 : bitmap.reservedBytes);
+    MEMORY.addUsedBytes(bitmap == null ? 0 : -bitmap.reservedBytes);
   }
 
   /** Returns 1 if the value is an element, else 0. It must lie between the first and the last. */
