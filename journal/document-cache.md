@@ -32,3 +32,7 @@ Every head that a mediator reads carries the id bounds of the commits since the 
 5. An entry holds every projected row. Partial and continued fetches add none.
 
 A live source's commits have wide bounds, so each would empty the cache. It is off in such federations.
+
+## Outages
+
+The first version answered from the cache while a source was paused. The answers were right, but whether a query failed then depended on what had been asked before, and a test of a paused source failed. An entry now answers only if its shards are not known to be unreachable, and if a page of the same projection has fetched within 25 ms. That costs a busy mediator at most 40 further fetches a second.

@@ -1,6 +1,5 @@
 package io.docfed.server;
 
-import io.docfed.model.memory.MemoryPool;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
@@ -16,6 +15,7 @@ import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.cache.RingStore;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.memory.MemoryPool;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
@@ -83,7 +83,8 @@ public final class MediatorNode implements AutoCloseable {
     host = new DefinitionHost(bootstrap, countEventLoops(), _ -> false);
     cacheStore = new RingStore(settings.options().documentCacheBytes());
     admission =
-        new AdmissionController(settings.options().limits(), host.getTransport()::hasStalledPeer, MemoryPool.PROCESS);
+        new AdmissionController(
+            settings.options().limits(), host.getTransport()::hasStalledPeer, MemoryPool.PROCESS);
   }
 
   /** They decompress the responses, so a single one would delay all calls behind a large page. */

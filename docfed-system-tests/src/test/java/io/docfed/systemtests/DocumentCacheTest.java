@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
+import io.docfed.systemtests.fixture.Polling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -38,6 +40,7 @@ class DocumentCacheTest {
         headers: {fields: ["*"]}
       """;
   private static final String PAGE_SQL = "SELECT id, total, items FROM orders ORDER BY id LIMIT 9";
+  private static final String SELECT_SQL = "SELECT id, total, _version, items FROM orders";
   private static final int LARGE_ORDER_ID = 9;
 
   private LocalFederation federation;
@@ -63,11 +66,15 @@ class DocumentCacheTest {
 
   @Test
   void repeatedPageCallsNoSourceUnlessOneForbidsCopies() {
-    String withNotes = "SELECT * FROM orders ORDER BY id LIMIT 9";
-    assertThat(listCalledSources(ApiClient.createQuery(PAGE_SQL))).isEmpty();
-    assertThat(listCalledSources(ApiClient.createQuery(withNotes))).contains("archive");
-    assertThat(listCalledSources(ApiClient.createQuery(PAGE_SQL).put("use_views", false)))
-        .contains("warehouse");
+    waitUntilCached(client, ApiClient.createQuery(PAGE_SQL));
+    for (int index = 0; index < 300; index++) {
+      assertThat(
+              listCalledSources(
+                  client, ApiClient.createQuery("SELECT * FROM orders ORDER BY id LIMIT 9")))
+          .contains("archive");
+      assertThat(listCalledSources(client, ApiClient.createQuery(PAGE_SQL).put("use_views", false)))
+          .contains("warehouse");
+    }
   }
 
   @Test
@@ -77,6 +84,13 @@ class DocumentCacheTest {
         client.defineUser(
             "restricted",
             Json.parseObject("{\"role\": \"analyst\", \"hidden_fields\": [\"items.price\"]}"));
+    List<Integer> sizes = List.of(0, 2, 5000);
+    for (int size : sizes) {
+      ObjectNode query =
+          ApiClient.createQuery(SELECT_SQL + " WHERE id = 1").put("max_collection_size", size);
+      waitUntilCached(client, query);
+      waitUntilCached(restricted, query);
+    }
     List<Long> snapshots = new ArrayList<>();
     for (int step = 0; step < 60; step++) {
       snapshots.add(
@@ -84,11 +98,15 @@ class DocumentCacheTest {
       for (int index = 0; index < 6; index++) {
         ApiClient user = random.nextBoolean() ? client : restricted;
         ObjectNode query =
-            ApiClient.createQuery("SELECT id, total, _version, items FROM orders ORDER BY id")
-                .put("max_collection_size", List.of(0, 2, 5000).get(random.nextInt(3)));
+            ApiClient.createQuery(SELECT_SQL + " ORDER BY id")
+                .put("max_collection_size", sizes.get(random.nextInt(sizes.size())));
         if (random.nextInt(3) == 0) {
           query.put("snapshot", snapshots.get(random.nextInt(snapshots.size())));
         }
+
+        // An entry answers only shortly after a fetch, which this query makes.
+        user.sendQuery(query.deepCopy().put("sql", SELECT_SQL + " WHERE id = " + LARGE_ORDER_ID))
+            .requireSuccess();
 
         JsonNode rows = user.sendQuery(query).requireSuccess().get("rows");
 
@@ -100,7 +118,9 @@ class DocumentCacheTest {
 
   @Test
   void outageOfASourceShowsAlthoughItsRowsAreCached() throws Exception {
-    assertThat(listCalledSources(ApiClient.createQuery(PAGE_SQL))).isEmpty();
+    waitUntilCached(client, ApiClient.createQuery(PAGE_SQL));
+    waitUntilCached(client, ApiClient.createQuery(PAGE_SQL).put("max_collection_size", 7));
+    amendOrder(client, 1, 1);
     federation.stopSource("warehouse");
     try {
       client.sendQuery(PAGE_SQL).requireError(503, "SOURCE_UNREACHABLE");
@@ -122,13 +142,20 @@ class DocumentCacheTest {
     assertThat(answer.at("/rows/1/items")).isNotEmpty();
   }
 
-  /** Returns the sources that the second of two equal queries calls. */
-  private List<String> listCalledSources(ObjectNode query) {
-    client.sendQuery(query).requireSuccess();
-    return client.sendQuery(query).getStrings("/stats/sources_contacted");
+  private static void waitUntilCached(ApiClient user, ObjectNode query) {
+    Polling.waitUntil(
+        "a page calls no source",
+        () -> IntStream.range(0, 300).anyMatch(_ -> listCalledSources(user, query).isEmpty()));
+  }
+
+  private static List<String> listCalledSources(ApiClient user, ObjectNode query) {
+    ApiResponse response = user.sendQuery(query);
+    response.requireSuccess();
+    return response.getStrings("/stats/sources_contacted");
   }
 
   /** Returns the snapshot after an update, or after the order is dropped and created again. */
+  @CanIgnoreReturnValue
   private static long amendOrder(ApiClient writer, int id, int step) {
     JsonNode changes =
         Json.parse(

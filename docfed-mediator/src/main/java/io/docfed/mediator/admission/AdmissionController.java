@@ -1,19 +1,15 @@
 package io.docfed.mediator.admission;
 
-import io.docfed.model.memory.MemoryPool;
-import com.google.common.base.Ascii;
-import com.google.common.collect.Maps;
-import java.util.HashMap;
-import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ascii;
+import io.docfed.model.memory.MemoryPool;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/**
- * The {@linkplain Level scheduler} and the memory budget of one mediator. Thread-safe.
- */
+/** The {@linkplain Level scheduler} and the memory budget of one mediator. Thread-safe. */
 public final class AdmissionController {
   private final Map<Level, FairLane> lanes;
   private final MemoryBudget memory;
@@ -25,12 +21,16 @@ public final class AdmissionController {
   }
 
   /** A queue is not taken for an overload while {@code hasStalledPeer}, which must not block. */
-  public AdmissionController(AdmissionLimits limits, BooleanSupplier hasStalledPeer, MemoryPool pool) {
+  public AdmissionController(
+      AdmissionLimits limits, BooleanSupplier hasStalledPeer, MemoryPool pool) {
     this(limits, hasStalledPeer, pool, System::nanoTime);
   }
 
   AdmissionController(
-      AdmissionLimits limits, BooleanSupplier hasStalledPeer, MemoryPool pool, LongSupplier nanoClock) {
+      AdmissionLimits limits,
+      BooleanSupplier hasStalledPeer,
+      MemoryPool pool,
+      LongSupplier nanoClock) {
     lanes = Level.createLanes(limits, hasStalledPeer, nanoClock);
     memory = new MemoryBudget(limits.memoryBytes(), limits.maxRequestBytes(), pool);
   }
@@ -57,7 +57,9 @@ public final class AdmissionController {
     lanes.forEach(
         (level, lane) ->
             loads.merge(
-                level.isBulk() ? "bulk" : Ascii.toLowerCase(level.name()), lane.getLoad(), LaneLoad::add));
+                level.isBulk() ? "bulk" : Ascii.toLowerCase(level.name()),
+                lane.getLoad(),
+                LaneLoad::add));
     return loads;
   }
 
@@ -69,7 +71,10 @@ public final class AdmissionController {
   public record LaneLoad(int running, int queued, int slots, boolean overloaded) {
     private LaneLoad add(LaneLoad other) {
       return new LaneLoad(
-          running + other.running, queued + other.queued, slots + other.slots, overloaded || other.overloaded);
+          running + other.running,
+          queued + other.queued,
+          slots + other.slots,
+          overloaded || other.overloaded);
     }
   }
 }

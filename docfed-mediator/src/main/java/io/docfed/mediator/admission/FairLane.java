@@ -48,7 +48,8 @@ final class FairLane {
    * @param maxSlotCount the slots grow up to this while that raises throughput
    * @param isLatencyBound whether a queue that stands is an overload, however short its delay
    */
-  record Capacity(int minSlotCount, int maxSlotCount, int maxOverdueCount, boolean isLatencyBound) {}
+  record Capacity(
+      int minSlotCount, int maxSlotCount, int maxOverdueCount, boolean isLatencyBound) {}
 
   private enum State {
     QUEUED,
@@ -178,7 +179,9 @@ final class FairLane {
     }
   }
 
-  /** Refuses the oldest requests beyond each user's share, so that later ones do not wait for them. */
+  /**
+   * Refuses the oldest requests beyond each user's share, so that later ones do not wait for them.
+   */
   private void shedBacklog() {
     int share = Math.max(1, slots.getLimit() / Math.max(1, queuesByUser.size()));
     for (SequencedSet<Claim> queue : List.copyOf(queuesByUser.values())) {

@@ -1,11 +1,11 @@
 package io.docfed.mediator.admission;
 
-import java.util.function.LongSupplier;
-import java.util.function.BooleanSupplier;
 import com.google.common.collect.Maps;
-import java.util.Map;
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * The levels of the scheduler, a multilevel feedback queue. Each has its own slots, so none can
@@ -42,7 +42,8 @@ enum Level {
 
   static Map<Level, FairLane> createLanes(
       AdmissionLimits limits, BooleanSupplier hasStalledPeer, LongSupplier nanoClock) {
-    return Maps.immutableEnumMap(Maps.toMap(
+    return Maps.immutableEnumMap(
+        Maps.toMap(
             List.of(values()),
             level -> new FairLane(level.getCapacity(limits), hasStalledPeer, nanoClock)));
   }
@@ -54,9 +55,11 @@ enum Level {
       case AMENDMENT ->
           new FairLane.Capacity(amendmentSlots, 8 * amendmentSlots, 32 * amendmentSlots, true);
       case INTERACTIVE ->
-          new FairLane.Capacity(interactiveSlots, 32 * interactiveSlots, 7 * interactiveSlots, true);
+          new FairLane.Capacity(
+              interactiveSlots, 32 * interactiveSlots, 7 * interactiveSlots, true);
       case HEAVY, LONG, STREAMING ->
-          new FairLane.Capacity(limits.bulkSlots(), limits.bulkSlots(), 3 * limits.bulkSlots(), false);
+          new FairLane.Capacity(
+              limits.bulkSlots(), limits.bulkSlots(), 3 * limits.bulkSlots(), false);
     };
   }
 }

@@ -1,7 +1,7 @@
 package io.docfed.mediator.admission;
 
-import io.docfed.model.memory.MemoryPool;
 import com.google.common.math.LongMath;
+import io.docfed.model.memory.MemoryPool;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -145,8 +145,7 @@ final class MemoryBudget {
 
   private synchronized long getFreeBytesWithHeadroom() {
     // The cap keeps one large waiting reservation from excluding all other requests.
-    return pool.getFreeBytes()
-        - Math.min(waitingBytes, reservableBytes / 4);
+    return pool.getFreeBytes() - Math.min(waitingBytes, reservableBytes / 4);
   }
 
   private synchronized void adjustUserBytes(

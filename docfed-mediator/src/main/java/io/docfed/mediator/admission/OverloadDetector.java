@@ -67,8 +67,7 @@ final class OverloadDetector {
     if (nowNanos - windowStartNanos < WINDOW_NANOS) {
       return;
     }
-    if (!hasRecentRefusal(nowNanos)
-        && (minQueueLength == 0 || hasStalledPeer.getAsBoolean())) {
+    if (!hasRecentRefusal(nowNanos) && (minQueueLength == 0 || hasStalledPeer.getAsBoolean())) {
       congestedWindowCount = 0;
       congestedCompletionCount = 0;
     } else if (minQueueLength > 0

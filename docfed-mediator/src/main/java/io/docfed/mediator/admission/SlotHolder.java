@@ -83,7 +83,8 @@ final class SlotHolder {
       if (work == Work.HEAVY
           || (work == Work.MEDIUM
               && ((hasUsedQuantum && delaysOthers(slotNanos))
-                  || requireNonNull(lanes.get(Level.HEAVY)).isDelayTooLong(user, remainingNanos / 3)))) {
+                  || requireNonNull(lanes.get(Level.HEAVY))
+                      .isDelayTooLong(user, remainingNanos / 3)))) {
         startQuantum(Level.HEAVY);
       }
     } else if (level == Level.LONG && !hasOutput) {
@@ -97,7 +98,8 @@ final class SlotHolder {
   }
 
   private boolean delaysOthers(long slotNanos) {
-    return slotNanos >= MAX_UNCONTENDED_NANOS || getLane().getRunningCount() > MAX_UNCONTENDED_COUNT;
+    return slotNanos >= MAX_UNCONTENDED_NANOS
+        || getLane().getRunningCount() > MAX_UNCONTENDED_COUNT;
   }
 
   private void startQuantum(Level unlessStreaming) {

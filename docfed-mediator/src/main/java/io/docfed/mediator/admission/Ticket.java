@@ -1,7 +1,6 @@
 package io.docfed.mediator.admission;
 
 import static io.docfed.mediator.admission.SlotHolder.createOverloaded;
-import static java.util.Objects.requireNonNull;
 
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ResourceGovernor;
@@ -9,8 +8,6 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The slot and the memory of one request. Thread-safe.
@@ -102,11 +99,15 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
         : SlotHolder.Work.LIGHT;
   }
 
-  /** Counts bytes streamed to the client, which also make a request heavy. {@link #resume} follows. */
+  /**
+   * Counts bytes streamed to the client, which also make a request heavy. {@link #resume} follows.
+   */
   public synchronized void recordOutput(long byteCount) {
     outputBytes += byteCount;
     slot.recordOutput();
-    slot.recordStep(outputBytes > BULK_OUTPUT_BYTES ? SlotHolder.Work.HEAVY : SlotHolder.Work.LIGHT, Long.MAX_VALUE);
+    slot.recordStep(
+        outputBytes > BULK_OUTPUT_BYTES ? SlotHolder.Work.HEAVY : SlotHolder.Work.LIGHT,
+        Long.MAX_VALUE);
   }
 
   /** Frees the slot. */
@@ -247,5 +248,4 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
         "the request needs more than its memory limit of %d bytes"
             .formatted(memory.getMaxRequestBytes()));
   }
-
 }

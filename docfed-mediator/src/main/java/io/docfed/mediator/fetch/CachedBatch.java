@@ -51,7 +51,8 @@ final class CachedBatch {
    */
   IdList readDocuments(List<TargetFetch> calledTargets, long maxBytes) {
     int hitCount = 0;
-    for (int index = 0; index < ids.size() && byteCount < maxBytes; index++) {
+    boolean isUsable = layout.hasRecentFetch();
+    for (int index = 0; isUsable && index < ids.size() && byteCount < maxBytes; index++) {
       DocumentId id = ids.get(index);
       FetchResult rows = layout.findRows(id, runner.getSnapshot().number());
       if (rows != null && areShardsReachable(calledTargets, id)) {
@@ -85,6 +86,7 @@ final class CachedBatch {
   }
 
   void storeDocuments(TargetFetch.Batch fetched) {
+    layout.recordFetch();
     for (int index = 0; index < fetched.getIds().size(); index++) {
       layout.putRows(
           fetched.getIds().get(index), runner.getSnapshot().number(), fetched.getParts(index));

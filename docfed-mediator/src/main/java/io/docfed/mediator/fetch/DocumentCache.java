@@ -18,6 +18,8 @@ import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentCache {
   private static final int MAX_LAYOUT_COUNT = 1024;
   private static final int STORE_BYTES_PER_CHANGE_SLOT = 2048;
+
+  /** A projection that fewer pages have shown would only evict the documents of the common ones. */
+  private static final int MIN_PAGE_COUNT = 200;
+
+  /** A source that stops answering fails the queries that need it after this time at most. */
+  private static final long MAX_FETCH_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** Unique in the process, because the caches of successive definitions share a store. */
   private static final AtomicLong LAST_LAYOUT_ID = new AtomicLong();
@@ -95,6 +103,7 @@ public final class DocumentCache {
         .get(
             new LayoutKey(projection, runner.getVersionFloor()),
             _ -> allowsCopies(plan) ? Optional.of(new Layout(plan)) : Optional.empty())
+        .filter(Layout::recordPage)
         .orElse(null);
   }
 
@@ -117,6 +126,9 @@ public final class DocumentCache {
     /** A cached block is complete, so its shard is never called. */
     private final List<Shard> shards;
 
+    private final AtomicInteger pageCount = new AtomicInteger();
+    private volatile long lastFetchNanos = System.nanoTime();
+
     private Layout(FetchPlan plan) {
       projections =
           plan.parts().stream()
@@ -126,6 +138,19 @@ public final class DocumentCache {
           plan.parts().stream()
               .map(part -> new Shard(-1, part.group().sources().getFirst(), 0))
               .toList();
+    }
+
+    /** Returns whether the projection is common enough to be cached. */
+    private boolean recordPage() {
+      return pageCount.get() >= MIN_PAGE_COUNT || pageCount.incrementAndGet() >= MIN_PAGE_COUNT;
+    }
+
+    boolean hasRecentFetch() {
+      return System.nanoTime() - lastFetchNanos < MAX_FETCH_AGE_NANOS;
+    }
+
+    void recordFetch() {
+      lastFetchNanos = System.nanoTime();
     }
 
     /** Returns the document's rows at the snapshot, or null. */

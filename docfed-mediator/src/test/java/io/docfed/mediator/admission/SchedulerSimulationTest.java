@@ -19,7 +19,9 @@ class SchedulerSimulationTest {
   private long nowMillis;
   private final Map<Level, FairLane> lanes =
       Level.createLanes(
-          new AdmissionLimits(32, 2, 1, 1000), () -> false, () -> TimeUnit.MILLISECONDS.toNanos(nowMillis));
+          new AdmissionLimits(32, 2, 1, 1000),
+          () -> false,
+          () -> TimeUnit.MILLISECONDS.toNanos(nowMillis));
   private final List<Query> activeQueries = new ArrayList<>();
 
   private enum Outcome {
@@ -53,7 +55,8 @@ class SchedulerSimulationTest {
     void runStep(double stepMillis) {
       workMillis += stepMillis;
       long remainingNanos = TimeUnit.MILLISECONDS.toNanos(startMillis + timeoutMillis - nowMillis);
-      slot.recordStep(workMillis < 20 ? SlotHolder.Work.LIGHT : SlotHolder.Work.MEDIUM, remainingNanos);
+      slot.recordStep(
+          workMillis < 20 ? SlotHolder.Work.LIGHT : SlotHolder.Work.MEDIUM, remainingNanos);
       if (workMillis >= costMillis) {
         finish(Outcome.ANSWERED);
       } else if (slot.tryClaimSlot(remainingNanos) == null) {
@@ -168,7 +171,8 @@ class SchedulerSimulationTest {
     for (int second = 0; second < 10; second++) {
       exports.forEach(export -> export.workMillis = 20);
       runFor(1000);
-      assertThat(exports).allMatch(export -> export.outcome == Outcome.RUNNING && export.workMillis > 20);
+      assertThat(exports)
+          .allMatch(export -> export.outcome == Outcome.RUNNING && export.workMillis > 20);
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.docfed.mediator.admission;
 
-import io.docfed.model.memory.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.docfed.mediator.read.ResponseMemory;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.memory.MemoryPool;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +17,8 @@ class TicketTest {
 
   private final MemoryPool pool = MemoryPool.createRoot(2 * BUDGET_BYTES);
   private final AdmissionController admission =
-      new AdmissionController(new AdmissionLimits(1, 1, 1, BUDGET_BYTES), () -> false, pool, () -> 0);
+      new AdmissionController(
+          new AdmissionLimits(1, 1, 1, BUDGET_BYTES), () -> false, pool, () -> 0);
   private final Deadline deadline = Deadline.after(Duration.ofSeconds(30));
 
   private Ticket enqueueQuery(String user) {

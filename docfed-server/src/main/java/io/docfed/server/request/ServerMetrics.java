@@ -1,12 +1,12 @@
 package io.docfed.server.request;
 
-import io.docfed.model.memory.MemoryPool;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.cache.RingStore;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.memory.MemoryPool;
 import io.docfed.rpc.Topology;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -44,7 +44,8 @@ public final class ServerMetrics {
     new ProcessorMetrics().bindTo(registry);
     Gauge.builder("docfed.connections", connectionCount).register(registry);
     Gauge.builder("docfed.reserved.memory.bytes", admission::getReservedBytes).register(registry);
-    Gauge.builder("docfed.memory.pool.free.bytes", MemoryPool.PROCESS::getFreeBytes).register(registry);
+    Gauge.builder("docfed.memory.pool.free.bytes", MemoryPool.PROCESS::getFreeBytes)
+        .register(registry);
     for (String lane : admission.getLaneLoads().keySet()) {
       Supplier<AdmissionController.LaneLoad> load =
           () -> requireNonNull(admission.getLaneLoads().get(lane));

@@ -22,7 +22,7 @@ final class SampleQueries {
   private static final int MAX_CONJUNCTS = 3;
   private static final int MAX_FILTERS_PER_CONJUNCT = 2;
   private static final int MAX_COLLECTION_SIZE = 50;
-  private static final int QUERIES_PER_COLLECTION_SIZE = 32;
+  private static final int QUERIES_PER_COLLECTION_SIZE = 512;
 
   /** Each rare construct appears in one of this many queries. */
   private static final int RARE_INVERSE_PROBABILITY = 8;

@@ -1,10 +1,10 @@
 package io.docfed.source.version;
 
-import io.docfed.model.memory.HeapShare;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.memory.HeapShare;
 import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.Subquery;

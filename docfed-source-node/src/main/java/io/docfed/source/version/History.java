@@ -1,7 +1,5 @@
 package io.docfed.source.version;
 
-import io.docfed.model.memory.MemoryPool;
-import io.docfed.model.memory.HeapShare;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -12,6 +10,8 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.memory.HeapShare;
+import io.docfed.model.memory.MemoryPool;
 import io.docfed.source.store.HeapBudget;
 import io.docfed.source.store.StoreWriter;
 import java.util.ArrayDeque;

@@ -1,11 +1,11 @@
 package io.docfed.source.store;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.lang.ref.Cleaner;
-import io.docfed.model.memory.MemoryPool;
 import com.google.common.collect.MapMaker;
+import io.docfed.model.memory.MemoryPool;
+import java.lang.ref.Cleaner;
 import java.util.Collections;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A limit on the bytes that the stores of one process keep together, such as a view's slices. One

@@ -1,7 +1,7 @@
 package io.docfed.store.embedded;
 
-import io.docfed.model.memory.MemoryPool;
 import io.docfed.model.memory.HeapShare;
+import io.docfed.model.memory.MemoryPool;
 import io.docfed.source.store.HeapBudget;
 import io.docfed.store.embedded.segment.SegmentWriter;
 

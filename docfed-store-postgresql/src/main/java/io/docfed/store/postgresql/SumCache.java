@@ -1,8 +1,8 @@
 package io.docfed.store.postgresql;
 
-import io.docfed.model.memory.HeapShare;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdList;
+import io.docfed.model.memory.HeapShare;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;

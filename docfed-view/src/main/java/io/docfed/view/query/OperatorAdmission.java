@@ -1,12 +1,12 @@
 package io.docfed.view.query;
 
-import io.docfed.model.memory.HeapShare;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ResourceGovernor;
 import io.docfed.model.Deadline;
 import io.docfed.model.expression.WorkMeter;
+import io.docfed.model.memory.HeapShare;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,5 @@
 package io.docfed.view.query;
 
-import io.docfed.model.memory.MemoryPool;
-import io.docfed.model.memory.HeapShare;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.admission.AdmissionLimits;
 import io.docfed.mediator.admission.Ticket;
@@ -10,6 +8,8 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.memory.HeapShare;
+import io.docfed.model.memory.MemoryPool;
 import io.docfed.view.PinnedSlice;
 import io.docfed.view.SliceUnavailableException;
 import io.docfed.view.ViewRead;
@@ -44,7 +44,10 @@ final class SliceVisitor {
 
   /** The memory for evaluation on the threads that no mediator's query meters. */
   private static final AdmissionController MEMORY =
-      new AdmissionController(new AdmissionLimits(1, 1, 1, HeapShare.VIEW_EVALUATION.getMaxBytes()), () -> false, MemoryPool.PROCESS);
+      new AdmissionController(
+          new AdmissionLimits(1, 1, 1, HeapShare.VIEW_EVALUATION.getMaxBytes()),
+          () -> false,
+          MemoryPool.PROCESS);
 
   private static final ScopedValue<OperatorAdmission> ADMISSION = ScopedValue.newInstance();
 

@@ -1,6 +1,5 @@
 package io.docfed.source.node.apply;
 
-import io.docfed.model.memory.HeapShare;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
@@ -9,6 +8,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.IdList;
+import io.docfed.model.memory.HeapShare;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.store.ConcurrentDryRunStore;
 import io.docfed.source.store.Store;

@@ -1,7 +1,5 @@
 package io.docfed.source.node.apply;
 
-import io.docfed.model.memory.MemoryPool;
-import io.docfed.model.memory.HeapShare;
 import com.google.common.collect.Iterables;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
@@ -12,13 +10,14 @@ import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.memory.HeapShare;
+import io.docfed.model.memory.MemoryPool;
 import io.docfed.model.value.Row;
 import io.docfed.source.version.PendingChange;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,5 @@
 package io.docfed.source.node.apply;
 
-import io.docfed.model.memory.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -12,6 +11,7 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.memory.HeapShare;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.node.read.SubqueryIds;
 import io.docfed.source.version.PendingChange;

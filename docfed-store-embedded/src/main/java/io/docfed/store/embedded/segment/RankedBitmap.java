@@ -1,10 +1,9 @@
 package io.docfed.store.embedded.segment;
 
-import io.docfed.model.memory.MemoryPool;
-import io.docfed.model.memory.HeapShare;
 import com.google.common.math.IntMath;
+import io.docfed.model.memory.HeapShare;
+import io.docfed.model.memory.MemoryPool;
 import java.math.RoundingMode;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
