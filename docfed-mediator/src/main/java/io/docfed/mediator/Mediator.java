@@ -10,6 +10,7 @@ import io.docfed.mediator.amendment.VersionOverlay;
 import io.docfed.mediator.cache.RingStore;
 import io.docfed.mediator.live.LiveSources;
 import io.docfed.mediator.load.Importer;
+import io.docfed.mediator.query.EarlyReadPolicy;
 import io.docfed.mediator.query.QueryEngine;
 import io.docfed.mediator.query.QueryService;
 import io.docfed.mediator.search.FederatedReaderFactory;
@@ -49,7 +50,11 @@ public final class Mediator implements AutoCloseable {
    * @param temporaryDirectory holds spilled sorts and the like. Its content is deleted at start
    * @param cacheStore holds the document cache, and may outlive this mediator
    */
-  public record Settings(byte[] cursorKey, Path temporaryDirectory, RingStore cacheStore) {}
+  public record Settings(
+      byte[] cursorKey,
+      Path temporaryDirectory,
+      RingStore cacheStore,
+      EarlyReadPolicy.Mode earlyReads) {}
 
   /** The caller keeps the ownership of commitLog and sources, and closes them after this. */
   public Mediator(
@@ -79,7 +84,7 @@ public final class Mediator implements AutoCloseable {
         new QueryEngine(
             federation.getSchema(),
             liveSources.guardReaders(readers),
-            liveSources,
+            EarlyReadPolicy.wrap(liveSources, federation, settings.earlyReads()),
             settings.cursorKey(),
             temporaryDirectory);
 

@@ -13,6 +13,7 @@ import io.docfed.mediator.Mediator;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.cache.RingStore;
+import io.docfed.mediator.query.EarlyReadPolicy;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.memory.MemoryPool;
@@ -67,6 +68,7 @@ public final class MediatorNode implements AutoCloseable {
   private final DefinitionHost host;
   private final AdmissionController admission;
   private final RingStore cacheStore;
+  private final EarlyReadPolicy.Mode earlyReads;
   private final RuntimeHolder runtimes = new RuntimeHolder();
   private final Deque<RetiredRuntime> retired = new ArrayDeque<>();
   private @Nullable ClientServer server;
@@ -81,6 +83,7 @@ public final class MediatorNode implements AutoCloseable {
     this.directory = directory;
     this.logDecorator = logDecorator;
     host = new DefinitionHost(bootstrap, countEventLoops(), _ -> false);
+    earlyReads = settings.options().earlyReads();
     cacheStore = new RingStore(settings.options().documentCacheBytes());
     admission =
         new AdmissionController(
@@ -199,7 +202,10 @@ public final class MediatorNode implements AutoCloseable {
                 sources, sources, new ViewPlanner(federation, views.getHost(), views)),
             AmendmentCoordinator.Peers.connect(topology, bootstrap.nodeName(), transport),
             new Mediator.Settings(
-                bootstrap.credentials().deriveKey("cursor"), temporaryDirectory, cacheStore));
+                bootstrap.credentials().deriveKey("cursor"),
+                temporaryDirectory,
+                cacheStore,
+                earlyReads));
     resources.register(mediator::close);
     Routes routes = mediator.createPeerRoutes(admission);
     views.getHost().addRoutes(routes);

@@ -1,6 +1,9 @@
 package io.docfed.server;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
 import io.docfed.mediator.admission.AdmissionLimits;
+import io.docfed.mediator.query.EarlyReadPolicy;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.server.auth.OidcSettings;
 import java.net.URI;
@@ -24,6 +27,7 @@ public record ServerOptions(
     @Nullable OidcSettings oidc,
     AdmissionLimits limits,
     long documentCacheBytes,
+    EarlyReadPolicy.Mode earlyReads,
     long auditMaxBytes,
     Duration slowQueryThreshold,
     Duration drainGrace,
@@ -49,6 +53,7 @@ public record ServerOptions(
         "bulk_slots",
         "memory_budget_mib",
         "document_cache_mib",
+        "early_reads",
         "audit_max_mib",
         "slow_query_ms",
         "drain_grace_ms",
@@ -71,6 +76,10 @@ public record ServerOptions(
             defaults.amendmentSlots(),
             (long) getInt(section, "memory_budget_mib", 16, 1 << 20, defaultMemoryMib) << 20),
         (long) getInt(section, "document_cache_mib", 0, maxCacheMib, defaultCacheMib) << 20,
+        section
+            .find("early_reads")
+            .map(ServerOptions::parseEarlyReads)
+            .orElse(EarlyReadPolicy.Mode.AUTO),
         (long) getInt(section, "audit_max_mib", 0, Integer.MAX_VALUE, Integer.MAX_VALUE) << 20,
         Duration.ofMillis(getInt(section, "slow_query_ms", 0, MAX_MILLIS, 1000)),
         Duration.ofMillis(getInt(section, "drain_grace_ms", 0, MAX_MILLIS, 2000)),
@@ -91,6 +100,7 @@ public record ServerOptions(
             oidc,
             limits,
             documentCacheBytes,
+            earlyReads,
             auditMaxBytes,
             slowQueryThreshold,
             drainGrace,
@@ -99,6 +109,12 @@ public record ServerOptions(
 
   private static int getInt(ConfigNode section, String key, int min, int max, int defaultValue) {
     return section.find(key).map(node -> node.asInt(min, max)).orElse(defaultValue);
+  }
+
+  private static EarlyReadPolicy.Mode parseEarlyReads(ConfigNode node) {
+    return Enums.getIfPresent(EarlyReadPolicy.Mode.class, Ascii.toUpperCase(node.asString()))
+        .toJavaUtil()
+        .orElseThrow(() -> node.createError("must be auto, always or never"));
   }
 
   private static ClientTls parseTls(ConfigNode node, Path baseDirectory) {

@@ -13,6 +13,7 @@ import io.docfed.mediator.Mediator;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.cache.RingStore;
+import io.docfed.mediator.query.EarlyReadPolicy;
 import io.docfed.mediator.search.ViewAccess;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -170,7 +171,11 @@ final class TestCluster implements AutoCloseable {
                 CommitLog.class, (_, method, arguments) -> callLog(method, arguments)),
             new Mediator.Sources(faults, sources, ViewAccess.NONE),
             AmendmentCoordinator.Peers.NONE,
-            new Mediator.Settings(new byte[32], mediatorDirectory.resolve("tmp"), RingStore.NONE));
+            new Mediator.Settings(
+                new byte[32],
+                mediatorDirectory.resolve("tmp"),
+                RingStore.NONE,
+                EarlyReadPolicy.Mode.AUTO));
     resources.register(mediator::close);
 
     String yaml =

@@ -3,8 +3,6 @@ package io.docfed.mediator.cache;
 import io.docfed.model.change.RecentChanges;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.id.IdRange;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -33,13 +31,12 @@ public final class ChangeIndex {
 
   private synchronized void addChanges(RecentChanges changes) {
     for (long number = changes.getLastNumber(); number > indexedCommit; number--) {
-      IdRange ids = changes.findChangedIds(number);
-      DocumentId first = ids == null ? null : ids.start();
-      if (ids == null || first == null || !Objects.equals(first.getSuccessor(), ids.end())) {
+      DocumentId id = changes.findOnlyChangedId(number);
+      if (id == null) {
         lastWideCommit = number;
         break;
       }
-      lastCommitsByHash.accumulateAndGet(getSlotIndex(first), number, Math::max);
+      lastCommitsByHash.accumulateAndGet(getSlotIndex(id), number, Math::max);
     }
     indexedCommit = Math.max(indexedCommit, changes.getLastNumber());
   }

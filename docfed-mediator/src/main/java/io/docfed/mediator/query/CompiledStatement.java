@@ -47,6 +47,21 @@ record CompiledStatement(
             .sum());
   }
 
+  /**
+   * Returns whether the result depends only on the documents that match one filter, and its first
+   * row needs only the first of them.
+   */
+  boolean isOrderedSearch() {
+    SelectPlan plan = query.plan();
+    return analysis.mode() == AnalyzedStatement.Mode.EXECUTE
+        && !needsBinding
+        && !isSpooled
+        && plan.input() == null
+        && plan.filter() != null
+        && plan.groupings().isEmpty()
+        && query.scanOrder().sortedKeyCount() == plan.sortKeys().size();
+  }
+
   private static long estimateBytes(SelectPlan plan) {
     return BYTES_PER_PLAN * (1L + plan.listOperators().size())
         + plan.listExpressions().stream()

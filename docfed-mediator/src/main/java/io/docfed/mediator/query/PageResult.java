@@ -1,6 +1,7 @@
 package io.docfed.mediator.query;
 
 import io.docfed.mediator.operator.OperatorContext;
+import io.docfed.model.DocfedException;
 import io.docfed.model.expression.UnknownValue;
 import io.docfed.model.json.JsonSink;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ final class PageResult implements QueryResult {
   private final Summarizer summarizer;
   private @Nullable Iterator<@Nullable Object[]> tuples;
   private @Nullable Object @Nullable [] current;
+  private @Nullable DocfedException firstFailure;
   private long rowCount;
   private boolean hasNextPage;
 
@@ -49,19 +51,36 @@ final class PageResult implements QueryResult {
 
   @Override
   public boolean next() {
+    if (firstFailure != null) {
+      throw firstFailure;
+    }
     return context.getMeter().runMetered(this::advance);
   }
 
-  private boolean advance() {
+  /** Computes the first row ahead of {@link #next}. Returns the failure that that will throw. */
+  @Nullable DocfedException prefetchRow() {
+    try {
+      var _ = context.getMeter().runMetered(() -> getTuples().hasNext());
+    } catch (DocfedException e) {
+      firstFailure = e;
+    }
+    return firstFailure;
+  }
+
+  private Iterator<@Nullable Object[]> getTuples() {
     if (tuples == null) {
       tuples = pages.open();
     }
-    while (tuples.hasNext()) {
+    return tuples;
+  }
+
+  private boolean advance() {
+    while (getTuples().hasNext()) {
       if (rowCount == request.pageSize()) {
         hasNextPage = true;
         return false;
       }
-      current = tuples.next();
+      current = getTuples().next();
       rowCount++;
       pages.addRow(current);
       // A row without its document shortens the page, and still moves the cursor.

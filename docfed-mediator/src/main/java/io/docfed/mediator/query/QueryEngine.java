@@ -1,5 +1,6 @@
 package io.docfed.mediator.query;
 
+import com.google.common.base.Suppliers;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.operator.OperatorContext;
 import io.docfed.mediator.operator.SpillSettings;
@@ -33,6 +34,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The query service of one mediator. */
@@ -157,16 +159,27 @@ public final class QueryEngine implements QueryService {
       Cursor.@Nullable Position position,
       Principal user,
       QueryContext context) {
+    return startPage(original, position, null, user, context);
+  }
+
+  /** The page reads knownSnapshot unless that is null. */
+  private QueryResult startPage(
+      QueryRequest original,
+      Cursor.@Nullable Position position,
+      @Nullable Snapshot knownSnapshot,
+      Principal user,
+      QueryContext context) {
     OperatorContext operators =
         new OperatorContext(context, spillSettings, original.allowPartial());
     return operators
         .getMeter()
-        .runMetered(() -> openPage(original, position, user, context, operators));
+        .runMetered(() -> openPage(original, position, knownSnapshot, user, context, operators));
   }
 
   private QueryResult openPage(
       QueryRequest original,
       Cursor.@Nullable Position position,
+      @Nullable Snapshot knownSnapshot,
       Principal user,
       QueryContext context,
       OperatorContext operators) {
@@ -194,7 +207,20 @@ public final class QueryEngine implements QueryService {
       request = request.withAllowPartial(false);
       operators.forbidPartial();
     }
-    Snapshot snapshot = readSnapshot(request.snapshot(), context);
+    EarlyRead early =
+        knownSnapshot == null
+                && request.snapshot() == null
+                && request.useViews()
+                && !original.allowPartial()
+                && statement.isOrderedSearch()
+            ? snapshots.tryStartEarlyRead(context.getDeadline())
+            : null;
+    Snapshot snapshot = early == null ? knownSnapshot : early.getEarlySnapshot();
+    if (snapshot == null) {
+      snapshot = readSnapshot(request.snapshot(), context);
+    } else {
+      context.recordSnapshot(snapshot.number());
+    }
     QueryReaders pageReaders =
         new QueryReaders(readers, context, snapshot, request.useViews(), isTraced);
     StatementBinder binder = new StatementBinder(statement, request, pageReaders, operators, slots);
@@ -219,7 +245,7 @@ public final class QueryEngine implements QueryService {
             request,
             spooled,
             operators,
-            createSummarizer(spooled, snapshot, user, context));
+            createSummarizer(spooled, Suppliers.ofInstance(snapshot), user, context));
       }
     }
     PreparedQuery query = binder.bind();
@@ -234,7 +260,19 @@ public final class QueryEngine implements QueryService {
             new Pipeline.Environment(reader, pageReaders, operators, slots));
     PageResult page =
         new PageResult(
-            query, request, pages, operators, createSummarizer(pages, snapshot, user, context));
+            query,
+            request,
+            pages,
+            operators,
+            createSummarizer(
+                pages,
+                early == null ? Suppliers.ofInstance(snapshot) : early::awaitCurrentSnapshot,
+                user,
+                context));
+    if (early != null
+        && !confirmEarlyPage(early, page, new FilterMatcher(readers, query, slots), context)) {
+      return startPage(original, position, early.awaitCurrentSnapshot(), user, context);
+    }
     if (mode == AnalyzedStatement.Mode.EXECUTE) {
       return page;
     }
@@ -251,9 +289,29 @@ public final class QueryEngine implements QueryService {
     }
   }
 
+  /** Computes the first row, and closes the page unless it holds at the current snapshot too. */
+  private static boolean confirmEarlyPage(
+      EarlyRead early, PageResult page, EarlyRead.Matcher matcher, QueryContext context) {
+    boolean isConfirmed = false;
+    try {
+      Supplier<Boolean> validation = early.startValidation(matcher);
+      DocfedException failure = page.prefetchRow();
+      long startNanos = System.nanoTime();
+      isConfirmed =
+          validation.get() && (failure == null || failure.getCode() != ErrorCode.SNAPSHOT_EXPIRED);
+      context.getWaitTimes().recordWait(WaitTimes.Cause.COMMIT_LOG, startNanos);
+      return isConfirmed;
+    } finally {
+      if (!isConfirmed) {
+        page.close();
+      }
+    }
+  }
+
   private PageResult.Summarizer createSummarizer(
-      PageSource pages, Snapshot snapshot, Principal user, QueryContext context) {
+      PageSource pages, Supplier<Snapshot> shownSnapshot, Principal user, QueryContext context) {
     return (rowCount, lastSortKey) -> {
+      Snapshot snapshot = shownSnapshot.get();
       Cursor next =
           pages.createCursor(rowCount, lastSortKey, snapshot, snapshots::getKnownPosition);
       return summarize(

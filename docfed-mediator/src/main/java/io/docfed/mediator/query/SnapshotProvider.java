@@ -17,6 +17,11 @@ public interface SnapshotProvider {
     return readSnapshot(number, context.getDeadline());
   }
 
+  /** Starts to read a snapshot with every acknowledged amendment, or returns null. */
+  default @Nullable EarlyRead tryStartEarlyRead(Deadline deadline) {
+    return null;
+  }
+
   /** Returns a position at or after every snapshot that this provider has returned. */
   LogPosition getKnownPosition();
 

@@ -4,6 +4,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,12 +56,18 @@ public final class RecentChanges {
     return lastNumber;
   }
 
-  /** Returns a range that contains the commit's ids, or null if the commit is not known. */
-  public @Nullable IdRange findChangedIds(long number) {
+  /**
+   * Returns null unless the commit is known to change exactly one document. A commit with empty
+   * bounds can change what reads return too, as a first adoption or a raised version floor does.
+   */
+  public @Nullable DocumentId findOnlyChangedId(long number) {
     long age = lastNumber - number;
-    return age < 0 || age >= changedIds.length
-        ? null
-        : changedIds[changedIds.length - 1 - (int) age];
+    if (age < 0 || age >= changedIds.length) {
+      return null;
+    }
+    IdRange range = changedIds[changedIds.length - 1 - (int) age];
+    DocumentId first = range.start();
+    return first != null && Objects.equals(first.getSuccessor(), range.end()) ? first : null;
   }
 
   /** As {@link Snapshot#getLastCommit(IdRange)}, but stops the search at {@code minNumber}. */

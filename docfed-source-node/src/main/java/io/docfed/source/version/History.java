@@ -37,7 +37,9 @@ final class History {
   private static final String STATE_KEY = "history";
 
   private static final HeapBudget RESIDENT_BUDGET =
-      new HeapBudget(MemoryPool.PROCESS.createChild(Math.min(HeapShare.VERSION_HISTORY.getMaxBytes(), 32 << 20)));
+      new HeapBudget(
+          MemoryPool.PROCESS.createChild(
+              Math.min(HeapShare.VERSION_HISTORY.getMaxBytes(), 32 << 20)));
 
   /** The heap size of a revision beside its record. */
   private static final int REVISION_BYTES = 128;

@@ -11,6 +11,7 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.memory.MemoryPool;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
@@ -59,7 +60,9 @@ class VersionedStoreTest {
 
   private VersionedStore openVersions(boolean durable) {
     return new VersionedStore(
-        SOURCE, store, new History(store, durable, new HeapBudget(residentBytes)));
+        SOURCE,
+        store,
+        new History(store, durable, new HeapBudget(MemoryPool.createRoot(residentBytes))));
   }
 
   private void commitImport(List<Document> documents) {
