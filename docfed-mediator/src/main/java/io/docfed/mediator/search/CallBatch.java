@@ -1,5 +1,6 @@
 package io.docfed.mediator.search;
 
+import java.util.function.Function;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.fetch.SubqueryRunner.Call;
 import io.docfed.model.subquery.FindResult;
@@ -20,7 +21,11 @@ public final class CallBatch {
   }
 
   void run(SubqueryRunner runner) {
-    List<@Nullable FindResult> results = runner.attempt(calls);
+    runWith(runner::attempt);
+  }
+
+  void runWith(Function<List<Call<FindResult>>, List<@Nullable FindResult>> sender) {
+    List<@Nullable FindResult> results = sender.apply(calls);
     for (int i = 0; i < results.size(); i++) {
       consumers.get(i).accept(results.get(i));
     }

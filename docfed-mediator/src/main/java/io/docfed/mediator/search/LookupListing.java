@@ -75,7 +75,7 @@ final class LookupListing {
       limits[i] =
           (int)
               Math.min(
-                  Math.min(limit, Subquery.MAX_IDS),
+                  limit,
                   1.25 * limit * weights[i] / totalWeight + extraCount + MIN_SHARD_LIMIT);
     }
     return limits;

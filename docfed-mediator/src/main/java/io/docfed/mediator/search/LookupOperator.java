@@ -207,7 +207,7 @@ final class LookupOperator implements SearchOperator {
     Map<Shard, Integer> limitsByShard = new HashMap<>();
     List<Call<R>> calls = new ArrayList<>(limits.length);
     for (ShardListing shard : listing.getShards()) {
-      int shardLimit = limits[calls.size()];
+      int shardLimit = Math.min(limits[calls.size()], Subquery.MAX_IDS);
       limitsByShard.put(shard.getShard(), shardLimit);
       calls.add(
           new Call<>(

@@ -1,5 +1,9 @@
 package io.docfed.mediator.search;
 
+import com.google.common.math.LongMath;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.subquery.FindResult;
+import java.util.ArrayList;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.IdList;
@@ -17,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * buffered, so no id is sent twice, and a shard without further matches is not asked again.
  */
 final class ShardListing {
+  /** A part's range is sized for half of its limit, so that few parts end early. */
+  private static final int EXPECTED_IDS_PER_PART = Subquery.MAX_IDS / 2;
+
+  private static final int MIN_SPACING_SAMPLE_SIZE = 1024;
+
   private final Shard shard;
   private final Branch branch;
 
@@ -29,6 +38,9 @@ final class ShardListing {
   private boolean isUnused;
 
   private boolean isUnreachable;
+
+  /** The mean difference between the numeric ids of the last large reply, or 0. */
+  private double idSpacing;
 
   ShardListing(Shard shard, Branch branch) {
     this.shard = shard;
@@ -87,28 +99,65 @@ final class ShardListing {
       return;
     }
     int requestedCount = limit - retainedIds.size();
+    int partLimit = Math.min(requestedCount, Subquery.MAX_IDS);
     Order order = descending ? Order.IDENTITY_DESCENDING : Order.IDENTITY_ASCENDING;
-    batch.add(
-        new SubqueryRunner.Call<>(
-            shard,
-            new Subquery.Find(
-                new Selection(remainder, null, branch.pushedAtoms()),
-                order,
-                requestedCount,
-                List.of())),
-        result -> {
-          isUnused = true;
-          isUnreachable = result == null;
-          if (result != null) {
-            IdList received = result.ids();
-            ids = retainedIds.union(received);
-            covered =
-                received.size() < requestedCount
-                    ? range
-                    : descending
-                        ? range.intersect(IdRange.atLeast(received.getFirst()))
-                        : new IdRange(range.start(), received.getRange().end());
-          }
-        });
+    List<IdRange> parts = splitRange(remainder, descending, requestedCount);
+    List<@Nullable FindResult> results = new ArrayList<>(parts.size());
+    for (IdRange part : parts) {
+      batch.add(
+          new SubqueryRunner.Call<>(shard, new Subquery.Find(new Selection(part, null, branch.pushedAtoms()), order, partLimit, List.of())),
+          result -> {
+            results.add(result);
+            if (results.size() == parts.size()) {
+              addResults(results, partLimit, range, descending, retainedIds);
+            }
+          });
+    }
+  }
+
+  /**
+   * Returns consecutive parts of the range, which the shard lists concurrently because one subquery
+   * cannot return idCount ids. The last one has the rest of the range.
+   */
+  private List<IdRange> splitRange(IdRange range, boolean descending, int idCount) {
+    List<IdRange> parts = new ArrayList<>();
+    IdRange rest = range;
+    int partCount = idCount > Subquery.MAX_IDS && idSpacing > 0 ? idCount / EXPECTED_IDS_PER_PART - 1 : 1;
+    long width = (long) (idSpacing * EXPECTED_IDS_PER_PART);
+    while (parts.size() < partCount - 1 && (descending ? rest.end() : rest.start()) instanceof DocumentId.Numeric(long edge)) {
+      DocumentId boundary = DocumentId.of(descending ? Math.max(0, LongMath.saturatedSubtract(edge, width)) : LongMath.saturatedAdd(edge, width));
+      IdRange lower = rest.intersect(IdRange.below(boundary));
+      IdRange upper = rest.intersect(IdRange.atLeast(boundary));
+      if (lower.isEmpty() || upper.isEmpty()) {
+        break;
+      }
+      parts.add(descending ? upper : lower);
+      rest = descending ? lower : upper;
+    }
+    parts.add(rest);
+    return parts;
+  }
+
+  /** Uses the parts up to the first that has reached its limit. */
+  private void addResults(List<@Nullable FindResult> results, int partLimit, IdRange range, boolean descending, IdList retainedIds) {
+    isUnused = true;
+    isUnreachable = results.contains(null);
+    if (isUnreachable) {
+      return;
+    }
+    List<IdList> lists = new ArrayList<>(List.of(retainedIds));
+    covered = range;
+    for (FindResult result : results) {
+      IdList received = Objects.requireNonNull(result).ids();
+      lists.add(received);
+      if (received.size() >= MIN_SPACING_SAMPLE_SIZE && !received.isText()) {
+        idSpacing = ((double) received.getLong(received.size() - 1) - (double) received.getLong(0)) / received.size();
+      }
+      if (received.size() >= partLimit) {
+        covered = descending ? range.intersect(IdRange.atLeast(received.getFirst())) : new IdRange(range.start(), received.getRange().end());
+        break;
+      }
+    }
+    ids = IdList.unionAll(lists);
   }
 }
