@@ -5,6 +5,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.rpc.Peer;
 import io.docfed.view.summary.HeaderWrites;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Reports to a mediator where each view is served. Only {@link #getFingerprint} and {@link
@@ -44,5 +45,10 @@ public interface ViewDirectory {
   /** Returns what stages imports at all processes that store views. */
   default ViewImport.Factory getImportFactory() {
     return (_, _) -> ViewImport.NONE;
+  }
+
+  /** Returns the view nodes that have just started. The set is the same until it changes. */
+  default Set<Peer> getColdNodes() {
+    return Set.of();
   }
 }

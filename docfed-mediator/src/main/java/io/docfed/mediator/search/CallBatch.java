@@ -1,12 +1,12 @@
 package io.docfed.mediator.search;
 
-import java.util.function.Function;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.fetch.SubqueryRunner.Call;
 import io.docfed.model.subquery.FindResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The subqueries of several operators that share one round trip. */

@@ -4,7 +4,6 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.rewrite.SearchPlan;
 import io.docfed.planner.rewrite.SearchPlan.Branch;
 import java.util.ArrayList;
@@ -75,8 +74,7 @@ final class LookupListing {
       limits[i] =
           (int)
               Math.min(
-                  limit,
-                  1.25 * limit * weights[i] / totalWeight + extraCount + MIN_SHARD_LIMIT);
+                  limit, 1.25 * limit * weights[i] / totalWeight + extraCount + MIN_SHARD_LIMIT);
     }
     return limits;
   }

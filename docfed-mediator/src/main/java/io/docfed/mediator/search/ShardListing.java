@@ -1,17 +1,17 @@
 package io.docfed.mediator.search;
 
 import com.google.common.math.LongMath;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.subquery.FindResult;
-import java.util.ArrayList;
 import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.rewrite.SearchPlan.Branch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +105,10 @@ final class ShardListing {
     List<@Nullable FindResult> results = new ArrayList<>(parts.size());
     for (IdRange part : parts) {
       batch.add(
-          new SubqueryRunner.Call<>(shard, new Subquery.Find(new Selection(part, null, branch.pushedAtoms()), order, partLimit, List.of())),
+          new SubqueryRunner.Call<>(
+              shard,
+              new Subquery.Find(
+                  new Selection(part, null, branch.pushedAtoms()), order, partLimit, List.of())),
           result -> {
             results.add(result);
             if (results.size() == parts.size()) {
@@ -122,10 +125,16 @@ final class ShardListing {
   private List<IdRange> splitRange(IdRange range, boolean descending, int idCount) {
     List<IdRange> parts = new ArrayList<>();
     IdRange rest = range;
-    int partCount = idCount > Subquery.MAX_IDS && idSpacing > 0 ? idCount / EXPECTED_IDS_PER_PART - 1 : 1;
+    int partCount =
+        idCount > Subquery.MAX_IDS && idSpacing > 0 ? idCount / EXPECTED_IDS_PER_PART - 1 : 1;
     long width = (long) (idSpacing * EXPECTED_IDS_PER_PART);
-    while (parts.size() < partCount - 1 && (descending ? rest.end() : rest.start()) instanceof DocumentId.Numeric(long edge)) {
-      DocumentId boundary = DocumentId.of(descending ? Math.max(0, LongMath.saturatedSubtract(edge, width)) : LongMath.saturatedAdd(edge, width));
+    while (parts.size() < partCount - 1
+        && (descending ? rest.end() : rest.start()) instanceof DocumentId.Numeric(long edge)) {
+      DocumentId boundary =
+          DocumentId.of(
+              descending
+                  ? Math.max(0, LongMath.saturatedSubtract(edge, width))
+                  : LongMath.saturatedAdd(edge, width));
       IdRange lower = rest.intersect(IdRange.below(boundary));
       IdRange upper = rest.intersect(IdRange.atLeast(boundary));
       if (lower.isEmpty() || upper.isEmpty()) {
@@ -139,7 +148,12 @@ final class ShardListing {
   }
 
   /** Uses the parts up to the first that has reached its limit. */
-  private void addResults(List<@Nullable FindResult> results, int partLimit, IdRange range, boolean descending, IdList retainedIds) {
+  private void addResults(
+      List<@Nullable FindResult> results,
+      int partLimit,
+      IdRange range,
+      boolean descending,
+      IdList retainedIds) {
     isUnused = true;
     isUnreachable = results.contains(null);
     if (isUnreachable) {
@@ -151,10 +165,15 @@ final class ShardListing {
       IdList received = Objects.requireNonNull(result).ids();
       lists.add(received);
       if (received.size() >= MIN_SPACING_SAMPLE_SIZE && !received.isText()) {
-        idSpacing = ((double) received.getLong(received.size() - 1) - (double) received.getLong(0)) / received.size();
+        idSpacing =
+            ((double) received.getLong(received.size() - 1) - (double) received.getLong(0))
+                / received.size();
       }
       if (received.size() >= partLimit) {
-        covered = descending ? range.intersect(IdRange.atLeast(received.getFirst())) : new IdRange(range.start(), received.getRange().end());
+        covered =
+            descending
+                ? range.intersect(IdRange.atLeast(received.getFirst()))
+                : new IdRange(range.start(), received.getRange().end());
         break;
       }
     }

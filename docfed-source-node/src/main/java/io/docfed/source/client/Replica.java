@@ -48,6 +48,10 @@ final class Replica {
     backoffEndNanos = System.nanoTime() + BACKOFF_NANOS;
   }
 
+  void beginSlowStart() {
+    slowStart.recordOutage();
+  }
+
   /** Records that the node was unreachable or not ready. */
   void recordRefusal() {
     startBackoff();

@@ -49,6 +49,13 @@ public class ReplicaGroup {
     firstIndex = ThreadLocalRandom.current().nextInt(replicas.size());
   }
 
+  /**
+   * Ramps up the calls to a node that has just started, although none of this group's has failed.
+   */
+  public void beginSlowStart(Peer peer) {
+    replicas.stream().filter(replica -> replica.peer.equals(peer)).forEach(Replica::beginSlowStart);
+  }
+
   /** Sends a read-only call without blocking. Cancelling the future cancels it at the nodes. */
   public CompletableFuture<byte[]> send(
       int method, byte[] request, boolean bulk, Deadline deadline, long queryId) {

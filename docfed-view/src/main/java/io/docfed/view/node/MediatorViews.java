@@ -1,5 +1,6 @@
 package io.docfed.view.node;
 
+import com.google.common.collect.Maps;
 import com.sun.management.OperatingSystemMXBean;
 import io.docfed.mediator.load.ViewImport;
 import io.docfed.model.Deadline;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -37,6 +39,10 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   private static final Logger LOG = LoggerFactory.getLogger(MediatorViews.class);
   public static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A node counts as cold for this long, after which its measured latency decides. */
+  private static final Duration COLD_TIME = Duration.ofSeconds(5);
+
   private static final List<ViewShard> NO_SHARDS =
       List.of(new ViewShard(IdRange.ALL, false, List.of(), 0));
 
@@ -49,6 +55,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   private final List<Replica> replicas = new ArrayList<>();
   private final Deadline lifetime = Deadline.createUnlimited();
   private volatile boolean hasListedReadyHost;
+  private volatile Set<Peer> coldNodes = Set.of();
 
   /** Takes over the slices of {@code previous}, the views of an earlier definition, if not null. */
   public MediatorViews(
@@ -162,6 +169,11 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
     return importClient;
   }
 
+  @Override
+  public Set<Peer> getColdNodes() {
+    return coldNodes;
+  }
+
   private void repeatPoll(Runnable poll) {
     while (!lifetime.isExpired()) {
       poll.run();
@@ -191,6 +203,13 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
     for (Peer other : peers) {
       (other.equals(peer) ? status : statuses.getOrDefault(other, Optional.empty()))
           .ifPresent(value -> known.put(other, value));
+    }
+    Set<Peer> cold =
+        Maps.filterValues(
+                known, value -> value.isReady() && value.readyTime().compareTo(COLD_TIME) < 0)
+            .keySet();
+    if (!cold.equals(coldNodes)) {
+      coldNodes = Set.copyOf(cold);
     }
     // Nodes learn of a new layout within a second of each other.
     known.values().stream()

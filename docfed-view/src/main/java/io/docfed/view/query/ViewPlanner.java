@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A mediator's access to the materialized views. Thread-safe. */
@@ -47,7 +46,7 @@ public final class ViewPlanner implements ViewAccess {
   /** What {@link #predictLocation} reads, best first. Empty if the header is not partitioned. */
   private final List<RowProjection> locationProjections;
 
-  private final Map<List<Peer>, ReplicaGroup> replicaGroups = new ConcurrentHashMap<>();
+  private final ReplicaGroups replicaGroups;
   private final ShardBounds bounds;
   private final FanOutHistory history = new FanOutHistory();
   private final UncoveredAdmission admission =
@@ -57,6 +56,7 @@ public final class ViewPlanner implements ViewAccess {
   public ViewPlanner(Federation federation, ViewReader reader, ViewDirectory directory) {
     this.federation = federation;
     this.directory = directory;
+    replicaGroups = new ReplicaGroups(directory);
     bounds = new ShardBounds(this, federation);
     evaluator = new ShardEvaluator(federation, reader);
     definitionHashes = Maps.toMap(federation.getMaterializedViews(), ViewCodec::hashDefinition);
@@ -174,6 +174,6 @@ public final class ViewPlanner implements ViewAccess {
   }
 
   ReplicaGroup getReplicaGroup(List<Peer> replicas) {
-    return replicaGroups.computeIfAbsent(replicas, ReplicaGroup::new);
+    return replicaGroups.getGroup(replicas);
   }
 }

@@ -35,6 +35,13 @@ public final class ViewQueryService implements AutoCloseable {
   private static final int MAX_FETCH_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FETCH, 1, MAX_CALL_COUNT);
 
+  /**
+   * More runnable threads would only starve the JIT compiler of a cold node. Several for each core
+   * keep the disk busy.
+   */
+  private final Semaphore lightPermits =
+      new Semaphore(Math.max(8, 3 * Runtime.getRuntime().availableProcessors()), true);
+
   private final Semaphore lightFetchPermits = new Semaphore(MAX_FETCH_COUNT);
   private final Semaphore bulkFetchPermits = new Semaphore(MAX_FETCH_COUNT);
   private final ShardEvaluator evaluator;
@@ -103,14 +110,15 @@ public final class ViewQueryService implements AutoCloseable {
   }
 
   /**
-   * Makes a heavy call queue for a permit before each slice, so that heavy calls are interleaved. A
-   * fetch first takes a permit that bounds its memory, and holds that until it has responded.
+   * A light call holds one permit throughout. A heavy call queues for one before each slice, so
+   * that heavy calls are interleaved. A fetch first takes a permit that bounds its memory, and
+   * holds that until it has responded.
    */
   private final class Throttle implements Runnable, AutoCloseable {
     private final boolean bulk;
     private final Deadline deadline;
     private @Nullable Long firstSliceNanos;
-    private boolean holdsPermit;
+    private @Nullable Semaphore heldPermits;
     private final @Nullable Semaphore fetchPermits;
 
     Throttle(boolean bulk, @Nullable Semaphore fetchPermits, Deadline deadline) {
@@ -126,11 +134,16 @@ public final class ViewQueryService implements AutoCloseable {
           acquirePermit(fetchPermits);
         }
         firstSliceNanos = System.nanoTime();
+        if (!bulk) {
+          acquirePermit(lightPermits);
+          heldPermits = lightPermits;
+          firstSliceNanos = System.nanoTime();
+        }
       }
       if (bulk || System.nanoTime() - firstSliceNanos > LIGHT_CALL_NANOS) {
-        releaseHeavyPermit();
+        releasePermit();
         acquirePermit(heavyPermits);
-        holdsPermit = true;
+        heldPermits = heavyPermits;
       }
     }
 
@@ -143,16 +156,16 @@ public final class ViewQueryService implements AutoCloseable {
 
     @Override
     public void close() {
-      releaseHeavyPermit();
+      releasePermit();
       if (fetchPermits != null && firstSliceNanos != null) {
         fetchPermits.release();
       }
     }
 
-    private void releaseHeavyPermit() {
-      if (holdsPermit) {
-        holdsPermit = false;
-        heavyPermits.release();
+    private void releasePermit() {
+      if (heldPermits != null) {
+        heldPermits.release();
+        heldPermits = null;
       }
     }
   }
