@@ -6,6 +6,6 @@ Fixed.
 
 **Cause.** A database knew other sources only through shared commits.
 
-**Fix.** Each managed database records the names of all sources before its node answers (`KnownSources`). A name that the federation file lacks is a doubt.
+**Fix.** Each managed database records the names of all sources once its node is ready, and after each edit (`KnownSources`). A name that the federation file lacks is a doubt.
 
 **Test.** `RecoveryTest.refusesToOverwriteANewerEmbeddedStoreOrToOmitASourceOrABackup`.

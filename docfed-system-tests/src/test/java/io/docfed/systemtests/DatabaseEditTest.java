@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import io.docfed.store.postgresql.LocalPostgres;
+import io.docfed.store.postgresql.table.Sql;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;
@@ -21,6 +23,7 @@ import io.docfed.systemtests.fixture.Rebaselines;
 import io.docfed.systemtests.fixture.RegionDatabases;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -121,6 +124,19 @@ class DatabaseEditTest {
 
     assertThatThrownBy(() -> federation.applyDefinition(edited))
         .hasMessageContaining("is no copy of its present one");
+  }
+
+  @Test
+  void refusesToDropTheFieldOfARequiredColumn() throws Exception {
+    startCluster(original, 1);
+    ObjectNode edited = original.deepCopy();
+    edited.withObject("/fields").remove("total");
+
+    assertThatThrownBy(() -> federation.applyDefinition(edited))
+        .hasMessageContaining("the required column orders.total");
+
+    execute("ALTER TABLE orders ALTER total DROP NOT NULL");
+    federation.applyDefinition(edited);
   }
 
   @Test
@@ -309,6 +325,37 @@ class DatabaseEditTest {
 
     assertThat(client.sendQuery("SELECT id FROM orders").getColumn("id"))
         .containsExactly("4", "3", "2", "1");
+  }
+
+  @Test
+  void releasesTheDatabaseOfAnAbortedAdditionAndRecordsACompletedOne() throws Exception {
+    LocalPostgres server = postgres.getServer();
+    ObjectNode added = RegionDatabases.createDatabases(server);
+    server.execute("south", "INSERT INTO orders VALUES (9, 'S', '')");
+    ObjectNode removed = added.deepCopy();
+    removed.withObjectProperty("sources").remove("south");
+    // The database of west is absent, so the change waits for its vote while south adopts.
+    ObjectNode aborted = added.deepCopy();
+    ObjectNode west = added.withObject("/sources/south").deepCopy();
+    west.put("view", west.get("view").asText().replace("'S'", "'W'"))
+        .withObject("/store")
+        .set("options", Json.MAPPER.valueToTree(server.getStoreOptions("west")));
+    aborted.withObjectProperty("sources").set("west", west);
+    federation = LocalFederation.startBeforeEdit(removed, aborted, 1);
+
+    assertThatThrownBy(() -> federation.applyDefinition(aborted)).hasMessageContaining("west");
+
+    server.execute("south", "UPDATE orders SET id = 10");
+    federation.removeNode("west-s0-r0");
+    federation.applyDefinition(added);
+    assertThat(federation.getClient(0).sendQuery("SELECT id FROM orders").getColumn("id"))
+        .contains("10");
+    try (Connection north = server.connect("north")) {
+      Sql query =
+          Sql.of(
+              "SELECT FROM docfed.journal WHERE key = 'known-sources' AND position('south' IN value) > 0");
+      Polling.waitUntil("north knows south", () -> query.queryExists(north));
+    }
   }
 
   private void startCluster(ObjectNode file, int mediatorCount) throws Exception {

@@ -62,7 +62,8 @@ class ExportTest {
     new Random(1).nextBytes(incompressible);
     String longCode = HexFormat.of().formatHex(incompressible);
     orders.add(Json.createObject().put("id", 100).put("code", longCode).put("total", 0));
-    orders.add(Json.createObject().put("id", 101).put("code", "a\u0001_x0041_").put("total", 0));
+    orders.add(
+        Json.createObject().put("id", 101).put("code", "a_x0041\u0001_x0041_").put("total", 0));
     federation =
         LocalFederation.start(new YAMLMapper().readValue(FEDERATION, ObjectNode.class), orders, 1);
     Files.writeString(directory.resolve("token"), federation.getClient(0).token());
@@ -128,7 +129,7 @@ class ExportTest {
     assertThat(runPython(directory.resolve("shown-codes.csv"), reader))
         .map(JsonNode::textValue)
         .startsWith(CODES.toArray(String[]::new))
-        .endsWith("a\u0001_x0041_");
+        .endsWith("a_x0041\u0001_x0041_");
     assertThat(runPython(directory.resolve("shown-types.csv"), reader))
         .map(JsonNode::textValue)
         .startsWith(

@@ -17,13 +17,28 @@ public final class JsonDifference {
    * {@code expected} has one.
    */
   public static @Nullable String findDifference(String path, JsonNode expected, JsonNode actual) {
+    return findDifference(path, expected, actual, false);
+  }
+
+  /** Like {@link #findDifference}, but ignores further fields without a value, as an edit adds. */
+  static @Nullable String findDifferenceInKnownFields(
+      String path, JsonNode expected, JsonNode actual) {
+    return findDifference(path, expected, actual, true);
+  }
+
+  private static @Nullable String findDifference(
+      String path, JsonNode expected, JsonNode actual, boolean allowsAddedFields) {
     if (expected.isObject() && actual.isObject()) {
       Set<String> names = new LinkedHashSet<>();
       actual.fieldNames().forEachRemaining(names::add);
       names.remove("_version");
+      names.removeIf(name -> allowsAddedFields && isWithoutValue(actual.get(name)));
       expected.fieldNames().forEachRemaining(names::add);
       return names.stream()
-          .map(name -> findDifference(path + "." + name, expected.path(name), actual.path(name)))
+          .map(
+              name ->
+                  findDifference(
+                      path + "." + name, expected.path(name), actual.path(name), allowsAddedFields))
           .filter(Objects::nonNull)
           .findFirst()
           .orElse(null);
@@ -33,7 +48,10 @@ public final class JsonDifference {
           .mapToObj(
               index ->
                   findDifference(
-                      path + "[" + index + "]", expected.path(index), actual.path(index)))
+                      path + "[" + index + "]",
+                      expected.path(index),
+                      actual.path(index),
+                      allowsAddedFields))
           .filter(Objects::nonNull)
           .findFirst()
           .orElse(null);
@@ -45,6 +63,10 @@ public final class JsonDifference {
     return isEqual
         ? null
         : path + ": expected " + describeNode(expected) + ", but got " + describeNode(actual);
+  }
+
+  private static boolean isWithoutValue(JsonNode node) {
+    return node.isNull() || (node.isArray() && node.isEmpty());
   }
 
   private static String describeNode(JsonNode node) {

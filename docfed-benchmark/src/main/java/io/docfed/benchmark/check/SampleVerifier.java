@@ -78,7 +78,7 @@ public final class SampleVerifier {
                 }
                 comparedCount.incrementAndGet();
                 String difference =
-                    JsonDifference.findDifference(
+                    JsonDifference.findDifferenceInKnownFields(
                         "rows",
                         expected,
                         normalizer.apply(Json.parseTree(sample.body()).path("rows")));

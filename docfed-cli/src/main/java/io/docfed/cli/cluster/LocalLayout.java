@@ -281,10 +281,7 @@ public record LocalLayout(
       nodes.add(createMediatorNode(i + 1, HOST, i));
     }
     nodes.replaceAll(
-        node ->
-            node.heap() == null
-                ? node.withHeap(previousNodes.getOrDefault(node.getName(), node).heap())
-                : node);
+        node -> node.heap() == null ? node.withHeap(findPreviousHeap(node, previousNodes)) : node);
     return nodes;
   }
 
@@ -360,5 +357,19 @@ public record LocalLayout(
     if (value != null && (value < 1 || value > max)) {
       throw new CommandException(option + " is " + value + ", expected 1.." + max);
     }
+  }
+
+  /** A new node gets the heap that all previous nodes of its role share, if they do. */
+  private static @Nullable String findPreviousHeap(
+      NodeConfig node, Map<String, NodeConfig> previousNodes) {
+    NodeConfig previous = previousNodes.get(node.getName());
+    if (previous != null) {
+      return previous.heap();
+    }
+    List<NodeConfig> peers =
+        previousNodes.values().stream().filter(other -> other.getRole() == node.getRole()).toList();
+    return peers.stream().map(NodeConfig::heap).distinct().count() == 1
+        ? peers.getFirst().heap()
+        : null;
   }
 }

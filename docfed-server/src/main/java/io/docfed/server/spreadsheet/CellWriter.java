@@ -35,9 +35,12 @@ final class CellWriter {
   private static final Pattern TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:]{8}(\\.\\d{1,3}0*)?Z");
 
-  /** What XML cannot hold, and an underscore that would start the escape {@code _xHHHH_}. */
+  /**
+   * What XML cannot hold, and an underscore that could start the escape {@code _xHHHH_}, which the
+   * next escape may end.
+   */
   private static final Pattern ESCAPED_CHARACTER =
-      Pattern.compile("[\\x00-\\x08\\x0B\\x0C\\x0E-\\x1F\\uFFFE\\uFFFF]|_(?=x\\p{XDigit}{4}_)");
+      Pattern.compile("[\\x00-\\x08\\x0B\\x0C\\x0E-\\x1F\\uFFFE\\uFFFF]|_(?=x\\p{XDigit}{4})");
 
   private final Worksheet sheet;
 

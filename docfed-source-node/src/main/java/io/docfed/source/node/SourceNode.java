@@ -27,6 +27,7 @@ import io.docfed.source.node.lifecycle.ReplicaLifecycle;
 import io.docfed.source.node.prepare.PrepareService;
 import io.docfed.source.node.prepare.RuleMonitor;
 import io.docfed.source.node.read.SubqueryService;
+import io.docfed.source.node.recovery.KnownSources;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.node.transfer.TransferService;
@@ -62,6 +63,7 @@ public final class SourceNode implements AutoCloseable {
   private final RuleMonitor ruleMonitor;
   private final ProgressMonitor monitor;
   private final boolean isReadOnly;
+  private final KnownSources knownSources;
   private final Thread followerThread;
   private final Thread transitionThread;
   private final Thread prepareThread;
@@ -88,7 +90,8 @@ public final class SourceNode implements AutoCloseable {
     externalRows =
         ExternalRows.create(
             federation, context, new AdoptionPoll(transport, otherReplicas.getNodes()));
-    follower = new ReplicaLifecycle(context, externalRows, partitionGate, replicas);
+    knownSources = new KnownSources(context, federation);
+    follower = new ReplicaLifecycle(context, externalRows, partitionGate, knownSources, replicas);
     followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
     MappingCheck mappingCheck =
         new MappingCheck(
@@ -209,6 +212,11 @@ public final class SourceNode implements AutoCloseable {
   /** Adopts the replicas of a later definition. A node of an external database must reopen. */
   public void updateReplicas(Topology topology) {
     otherReplicas.update(topology);
+  }
+
+  /** See {@link KnownSources#setFederation}. */
+  public void setKnownSources(Federation federation) {
+    knownSources.setFederation(federation);
   }
 
   /** See {@link DatabaseTransition#acceptsWrites}. */

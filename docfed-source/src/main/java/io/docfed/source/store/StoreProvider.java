@@ -112,6 +112,16 @@ public interface StoreProvider {
         ErrorCode.INVALID_REQUEST, "the store type %s has no rebaseline".formatted(type()));
   }
 
+  /**
+   * Removes the guards and the side state from a managed external database. No store may be open.
+   */
+  default void releaseDatabase(Schema schema, Shard shard) {}
+
+  /** Returns, by fragment index, the unmapped columns without which no row can be inserted. */
+  default Map<Integer, List<String>> listRequiredColumns(Schema schema, Shard shard) {
+    return Map.of();
+  }
+
   /** Returns whether the external database's schema allows {@link Store#listUnmappedData}. */
   default boolean canHoldUnmappedData(Schema schema, Shard shard) {
     return false;

@@ -99,6 +99,13 @@ public final class MongoStoreProvider implements StoreProvider {
   }
 
   @Override
+  public void releaseDatabase(Schema schema, Shard shard) {
+    try (Database database = new Database(shard.source())) {
+      database.run(() -> SideCollectionReset.release(database));
+    }
+  }
+
+  @Override
   public boolean canHoldUnmappedData(Schema schema, Shard shard) {
     return true;
   }

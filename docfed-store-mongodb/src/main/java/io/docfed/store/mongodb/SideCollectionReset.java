@@ -24,6 +24,17 @@ final class SideCollectionReset {
   static void run(
       Database database, List<MappedFragment> fragments, Map<String, byte[]> journalRecords) {
     var _ = SourceCheck.check(database, fragments, true);
+    deleteState(database, fragments, journalRecords);
+  }
+
+  /** Also removes the guards and the journal. */
+  static void release(Database database) {
+    deleteState(database, List.of(), Map.of());
+    database.getCollection(new SideCollections(database.getSource()).getJournalName()).drop();
+  }
+
+  private static void deleteState(
+      Database database, List<MappedFragment> fragments, Map<String, byte[]> journalRecords) {
     database.abortEarlierTransactions();
     SideCollections side = new SideCollections(database.getSource());
     MongoCollection<BsonDocument> states = database.getCollection(side.getStateName());

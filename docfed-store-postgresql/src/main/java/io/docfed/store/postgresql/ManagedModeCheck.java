@@ -95,18 +95,25 @@ final class ManagedModeCheck {
           "%s.%s is generated, so an amendment that changes its inputs must also set the value that it gets"
               .formatted(table.getSqlName(), column.getMapping().getName()));
     }
-    List<String> required =
-        Sql.of(
-                "SELECT attname FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND attnotnull AND NOT atthasdef"
-                    + " AND attidentity = '' AND attname::text <> ALL({})",
-                Sql.bind(table.getSqlName(), "regclass"),
-                Sql.bindArray(mappedNames, "text"))
-            .queryStrings(connection);
+    List<String> required = listRequiredColumns(connection, table);
     if (!required.isEmpty()) {
       report.addWarning(
           "%s refuses new rows, as these required columns are not mapped: %s"
               .formatted(table.getSqlName(), String.join(", ", required)));
     }
+  }
+
+  /** Returns the unmapped columns without which no row can be inserted. */
+  static List<String> listRequiredColumns(Connection connection, MappedTable table)
+      throws SQLException {
+    return Sql.of(
+            "SELECT attname FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND attnotnull AND NOT atthasdef"
+                + " AND attidentity = '' AND attname::text <> ALL({})",
+            Sql.bind(table.getSqlName(), "regclass"),
+            Sql.bindArray(
+                Lists.transform(table.listColumns(), column -> column.getMapping().getName()),
+                "text"))
+        .queryStrings(connection);
   }
 
   /** Says what keeps rows from moving to another source. */

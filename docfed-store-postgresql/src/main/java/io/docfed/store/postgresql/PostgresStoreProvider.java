@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,27 @@ public final class PostgresStoreProvider implements StoreProvider {
   @Override
   public void resetSideState(Schema schema, Shard shard, Map<String, byte[]> journalRecords) {
     SideTableReset.run(PostgresSettings.read(schema, shard), journalRecords);
+  }
+
+  @Override
+  public void releaseDatabase(Schema schema, Shard shard) {
+    SideTableReset.release(PostgresSettings.read(schema, shard));
+  }
+
+  @Override
+  public Map<Integer, List<String>> listRequiredColumns(Schema schema, Shard shard) {
+    PostgresSettings settings = PostgresSettings.read(schema, shard);
+    return Database.callDirectly(
+        settings,
+        connection -> {
+          Map<Integer, List<String>> namesByFragment = new HashMap<>();
+          for (MappedTable table : bindExistingTables(connection, settings)) {
+            namesByFragment.put(
+                table.getMapping().getFragment().index(),
+                ManagedModeCheck.listRequiredColumns(connection, table));
+          }
+          return namesByFragment;
+        });
   }
 
   @Override

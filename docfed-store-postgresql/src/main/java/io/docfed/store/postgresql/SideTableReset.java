@@ -19,6 +19,12 @@ final class SideTableReset {
       WHERE tgname IN ('{}', '{}') AND tgparentid = 0 AND pronamespace = to_regnamespace({})
         AND relnamespace <> pronamespace AND pg_has_role(relowner, 'USAGE')""";
 
+  /** The cascade drops the guard triggers. */
+  private static final String RELEASE_STATEMENTS =
+      """
+      DROP FUNCTION IF EXISTS @.refuse_write, @.check_row, @.raise_exception, @.read_catalog_version CASCADE;
+      DROP TABLE IF EXISTS @.state, @.journal, @.documents, @.loads, @.checksums""";
+
   private SideTableReset() {}
 
   static void run(PostgresSettings settings, Map<String, byte[]> journalRecords) {
@@ -38,6 +44,22 @@ final class SideTableReset {
                       Sql.bind(entry.getKey(), "text"),
                       Sql.bind(HexFormat.of().formatHex(entry.getValue()), "text"))
                   .execute(connection);
+            }
+            return true;
+          });
+    }
+  }
+
+  /** Drops only docfed's objects, since the side schema may have existed before. */
+  static void release(PostgresSettings settings) {
+    try (WriterSession writer = WriterSession.open(settings)) {
+      writer.commit(
+          connection -> {
+            if (SideTables.checkState(connection, settings)) {
+              // A lock request that waits would block the owner's sessions behind it.
+              Sql.of("SET LOCAL lock_timeout = '3s'; SET LOCAL synchronous_commit = on")
+                  .execute(connection);
+              Sql.of(RELEASE_STATEMENTS.replace("@", settings.sideSchema())).execute(connection);
             }
             return true;
           });

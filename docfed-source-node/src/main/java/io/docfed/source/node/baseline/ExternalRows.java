@@ -11,7 +11,6 @@ import io.docfed.source.node.storage.ShardStorage;
 
 /** The parts of a replica that verify the rows that its database holds without a commit. */
 public record ExternalRows(
-    Federation federation,
     Adoption adoption,
     AdoptionCommits commits,
     AdoptionPoll poll,
@@ -27,7 +26,6 @@ public record ExternalRows(
         new AdoptionCommits(federation.getSchema(), shard, log, context.state(), storage, poll);
     AdoptedVersions versions = new AdoptedVersions(federation, shard, log, storage);
     return new ExternalRows(
-        federation,
         new Adoption(
             shard,
             poll.isOnlyReplica(),

@@ -24,6 +24,8 @@ import io.docfed.rpc.Transport;
 import io.docfed.source.capture.CaptureProvider;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.StatusReason;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.node.SourceNode;
 import io.docfed.source.node.apply.ShardCommits;
 import io.docfed.source.node.baseline.Adoption;
@@ -36,6 +38,7 @@ import io.docfed.source.store.StoreProvider;
 import io.docfed.source.wire.SourceDefinition;
 import io.docfed.source.wire.SourceViews;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -108,6 +111,7 @@ final class ShardValidation implements AutoCloseable {
             ? CaptureProvider.forSource(schema, shard.source()).checkPrerequisites(false)
             : provider.checkSource(schema, shard, adoptsValues);
     checkReplacedDatabase(deadline);
+    checkUnmappedColumns();
     if (addsIds()) {
       try (ShardStorage storage = openReadOnly()) {
         if (storage != null) {
@@ -138,6 +142,33 @@ final class ShardValidation implements AutoCloseable {
       throw new ConfigException(
           "the new database of shard %s is no copy of its present one, and the commit log cannot fill it; first restore a dump with docfed's side tables into it"
               .formatted(shard));
+    }
+  }
+
+  /**
+   * Refuses to drop the field of a column without which no insert, new or replayed, can be written.
+   */
+  private void checkUnmappedColumns() {
+    if (before == null || before.readOnly() || !StoredMapping.hasManagedDatabase(shard)) {
+      return;
+    }
+    Map<Integer, List<String>> requiredByFragment = provider.listRequiredColumns(schema, shard);
+    for (FragmentMapping fragment :
+        MappingChange.readFragments(SourceDefinition.of(active.federation().getSchema(), before))) {
+      List<String> required =
+          requiredByFragment.getOrDefault(fragment.getFragment().index(), List.of());
+      for (FieldMapping field : fragment.fields()) {
+        if (!field.isConstant()
+            && required.contains(field.getName())
+            && schema
+                    .getFragment(fragment.getFragment().index())
+                    .findField(field.getField().index())
+                == null) {
+          throw new ConfigException(
+              "source %s would no longer write the required column %s.%s, so that table would refuse new rows; first give the column a default, or drop its NOT NULL"
+                  .formatted(shard.source(), fragment.name(), field.getName()));
+        }
+      }
     }
   }
 

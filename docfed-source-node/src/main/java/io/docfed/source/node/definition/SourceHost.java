@@ -65,6 +65,7 @@ public final class SourceHost implements AutoCloseable {
   private final Companion companion;
   private final DefinitionHost host;
   private final ProposalMarker marker;
+  private final TentativeAdoption adoption = new TentativeAdoption();
   private final Retirement retirement = new Retirement();
   private volatile @Nullable NodeDefinition active;
   private volatile @Nullable OpenNode runtime;
@@ -170,9 +171,11 @@ public final class SourceHost implements AutoCloseable {
     checkPlacement(definition);
     retirement.reset();
     requestedProposal = null;
+    adoption.confirm();
     OpenNode current = runtime;
     if (current != null && !needsReopen(current, definition)) {
       marker.keepFiles();
+      current.node().setKnownSources(definition.federation());
       current.node().updateReplicas(definition.topology());
       current.binding().advanceTo(definition.getVersion());
     } else {
@@ -283,6 +286,9 @@ public final class SourceHost implements AutoCloseable {
     Transport transport = host.bindTransport(activeVersion, 0);
     SourceNode node;
     try {
+      if (isAdded(definition, activeVersion)) {
+        adoption.begin(definition, shard);
+      }
       node =
           SourceNode.open(
               new SourceNode.Placement(
@@ -374,6 +380,7 @@ public final class SourceHost implements AutoCloseable {
                     + bootstrap.nodeName()
                     + "; add it with `docfed cluster apply`, or stop it"),
             false);
+        adoption.releaseIfAborted(host.getDefinitions());
       }
       return;
     }
@@ -497,6 +504,7 @@ public final class SourceHost implements AutoCloseable {
       if (current != null) {
         current.node().close();
       }
+      adoption.releaseIfAborted(host.getDefinitions());
     }
   }
 }

@@ -17,10 +17,8 @@ import io.docfed.source.node.baseline.Adoption;
 import io.docfed.source.node.baseline.AdoptionCommits;
 import io.docfed.source.node.baseline.AdoptionPoll;
 import io.docfed.source.node.baseline.ExternalRows;
-import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.rebaseline.ReplacedRows;
 import io.docfed.source.node.rebaseline.ReplayGuard;
-import io.docfed.source.node.recovery.KnownSources;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.node.transfer.ReplicaCopier;
 import java.io.IOException;
@@ -160,9 +158,6 @@ final class ReplicaBootstrapper {
     externalRows.replicaComparison().setAdoptionResult(result);
     if (recordsIfAbsent && result == Adoption.Result.ACCEPTED) {
       replayGuard.recordAcceptance(lastCommit);
-      if (StoredMapping.hasManagedDatabase(shard)) {
-        storage.run(data -> KnownSources.write(data, externalRows.federation()));
-      }
     }
     return switch (result) {
       case ACCEPTED -> new ReplicaEvent.Succeeded();

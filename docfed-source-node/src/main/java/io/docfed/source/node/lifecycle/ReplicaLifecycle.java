@@ -16,6 +16,7 @@ import io.docfed.source.node.baseline.ExternalRows;
 import io.docfed.source.node.baseline.PartitionValidator;
 import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.migration.UpgradeCheck;
+import io.docfed.source.node.recovery.KnownSources;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.node.transfer.ReplicaCopier;
 import java.io.IOException;
@@ -41,6 +42,7 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
   private final Deadline lifetime;
   private final ExternalRows externalRows;
   private final PartitionValidator partitionValidator;
+  private final KnownSources knownSources;
   private final DataExpiry expiry;
   private final CommitApplier applier;
   private final ReplicaBootstrapper bootstrapper;
@@ -51,6 +53,7 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
       ReplicaContext context,
       ExternalRows externalRows,
       PartitionValidator partitionValidator,
+      KnownSources knownSources,
       List<Peer> replicas) {
     shard = context.shard();
     log = context.log();
@@ -59,6 +62,7 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
     lifetime = context.lifetime();
     this.externalRows = externalRows;
     this.partitionValidator = partitionValidator;
+    this.knownSources = knownSources;
     ReplicaCopier copier = new ReplicaCopier(shard, log, storage, replicas, lifetime);
     expiry = new DataExpiry(context);
     applier = new CommitApplier(context, externalRows, expiry, copier.canCopyFiles());
@@ -124,6 +128,9 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
           new ReplicaEvent.HeadOutdated(state.getCurrent().reason());
       case ReplicaState.CatchingUp _, ReplicaState.Ready _ -> {
         storage.run(data -> data.store.checkConnection());
+        if (state.isReady()) {
+          knownSources.writeIfChanged();
+        }
         yield applier.applyNextPage();
       }
       case ReplicaState.ReadOnly _ -> {
@@ -197,6 +204,7 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
       throw new UncheckedIOException(e);
     }
     applier.recordReady();
+    knownSources.forgetWrite();
     state.enter(State.READY, StatusReason.NONE);
   }
 

@@ -67,7 +67,7 @@ public final class ShardStorage implements AutoCloseable {
   public static ShardStorage openReadOnly(Schema schema, Shard shard, Path directory) {
     Shard readOnly = StoreProvider.forSource(shard.source()).toReadOnlyShard(shard);
     ShardStorage storage = new ShardStorage(schema, readOnly, directory);
-    storage.data = ShardData.open(schema, readOnly, storage.storeDirectory, Remapping.NONE);
+    storage.data = ShardData.open(schema, readOnly, StoreProvider.NO_DIRECTORY, Remapping.NONE);
     return storage;
   }
 
