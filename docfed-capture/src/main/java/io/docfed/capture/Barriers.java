@@ -1,6 +1,7 @@
 package io.docfed.capture;
 
 import com.google.common.primitives.Longs;
+import io.docfed.capture.amendment.AttemptRegistry;
 import io.docfed.commitlog.capture.LeaderTime;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -18,6 +19,7 @@ final class Barriers {
 
   private final CaptureEnvironment environment;
   private final ChangeStream stream;
+  private final AttemptRegistry attempts;
   private final String prefix =
       HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + "/";
 
@@ -27,8 +29,10 @@ final class Barriers {
   private long lastNumber;
   private long requiredNumber;
   private long lastEmissionNanos;
+  private LeaderTime lastTime = LeaderTime.UNKNOWN;
 
-  Barriers(CaptureEnvironment environment, ChangeStream stream) {
+  Barriers(CaptureEnvironment environment, ChangeStream stream, AttemptRegistry attempts) {
+    this.attempts = attempts;
     this.environment = environment;
     this.stream = stream;
   }
@@ -37,6 +41,8 @@ final class Barriers {
     if (lastNumber == 0
         || environment.clock().getAsLong() - lastEmissionNanos >= INTERVAL.toNanos()) {
       emitBarrier();
+    } else if (attempts.needsBarrier()) {
+      emitBarrier(lastTime);
     }
   }
 
@@ -48,7 +54,13 @@ final class Barriers {
 
   private void emitBarrier() {
     lastEmissionNanos = environment.clock().getAsLong();
-    timesByNumber.put(++lastNumber, readLeaderTime());
+    lastTime = readLeaderTime();
+    emitBarrier(lastTime);
+  }
+
+  private void emitBarrier(LeaderTime time) {
+    timesByNumber.put(++lastNumber, time);
+    attempts.beginBarrier(lastNumber);
     stream.emitBarrier(prefix + lastNumber);
   }
 
@@ -75,6 +87,7 @@ final class Barriers {
     if (number == null) {
       return null;
     }
+    attempts.receiveBarrier(number);
     LeaderTime time = timesByNumber.get(number);
     timesByNumber.headMap(number, true).clear();
     return time;

@@ -7,11 +7,15 @@ import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.io.ByteReader;
+import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.capture.CaptureProvider;
 import io.docfed.source.capture.OwnerDatabase;
 import io.docfed.source.client.RemoteSources;
+import io.docfed.source.wire.OwnerCall;
+import io.docfed.source.wire.SourceMethods;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -69,6 +73,14 @@ public final class CaptureNode implements AutoCloseable {
     return isNeeded
         ? Optional.of(new CaptureNode(federation, topology, node, transport, directory))
         : Optional.empty();
+  }
+
+  /** Serves the mediators' calls of the source's database. */
+  public void addRoutes(Routes routes) {
+    routes.addBlocking(
+        SourceMethods.CALL_OWNER_DATABASE,
+        call ->
+            service.getAmendments().serveCall(OwnerCall.read(new ByteReader(call.getPayload()))));
   }
 
   @Override

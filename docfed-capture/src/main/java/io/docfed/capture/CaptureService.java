@@ -1,6 +1,7 @@
 package io.docfed.capture;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.capture.amendment.OwnerAmendments;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.CaptureStatus;
 import io.docfed.model.Deadline;
@@ -21,6 +22,7 @@ public final class CaptureService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CaptureService.class);
   private static final Duration LEASE_TIMEOUT = CaptureLease.RENEWAL_INTERVAL.multipliedBy(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
   /** After this many failures in a row, a node lets another replica try. */
   private static final int FAILURES_PER_LEASE = 10;
@@ -30,6 +32,8 @@ public final class CaptureService implements AutoCloseable {
   private final boolean hasStandby;
   private final Thread captureThread;
   private final Thread renewalThread;
+  private final Thread expiryThread;
+  private final OwnerAmendments amendments;
   private volatile @Nullable CaptureLease lease;
   private CaptureStatus status;
   private @Nullable String resynchronizationReason;
@@ -48,6 +52,9 @@ public final class CaptureService implements AutoCloseable {
           LOG.error("Capture of {} has ended", environment.source(), failure);
         });
     renewalThread = Thread.ofPlatform().daemon().name("capture-lease").unstarted(this::renewLeases);
+    amendments = new OwnerAmendments(environment);
+    expiryThread =
+        Thread.ofPlatform().daemon().name("prepared-transactions").unstarted(this::expireAttempts);
   }
 
   /** Starts the service, which cancels the environment's lifetime when it is closed. */
@@ -56,7 +63,20 @@ public final class CaptureService implements AutoCloseable {
     CaptureService service = new CaptureService(environment, nodeName, hasStandby);
     service.captureThread.start();
     service.renewalThread.start();
+    service.expiryThread.start();
     return service;
+  }
+
+  OwnerAmendments getAmendments() {
+    return amendments;
+  }
+
+  /** Runs on every replica, because a prepared transaction blocks the creation of a slot. */
+  private void expireAttempts() {
+    while (environment.source().hasPreparedWrites() && !environment.lifetime().isExpired()) {
+      amendments.expireAttempts();
+      pause(EXPIRY_INTERVAL);
+    }
   }
 
   private void runSessions() {
@@ -77,7 +97,7 @@ public final class CaptureService implements AutoCloseable {
 
   private void runSession(CaptureLease acquired) {
     try (CaptureSession session =
-        new CaptureSession(environment, acquired, resynchronizationReason)) {
+        new CaptureSession(environment, acquired, amendments, resynchronizationReason)) {
       while (!environment.lifetime().isExpired()) {
         session.runStep();
         if (acquired.getStatus().phase() == CaptureStatus.Phase.STREAMING
@@ -130,6 +150,9 @@ public final class CaptureService implements AutoCloseable {
               .getCaptureLog()
               .readStates(environment.lifetime())
               .getOrDefault(environment.source().name(), CaptureState.INITIAL);
+      if (state.checkpoint().length > 0) {
+        amendments.bindCluster(Checkpoint.decode(state.checkpoint()).clusterId());
+      }
       if (state.sequence() == 0
           || state.status().nodeName().equals(nodeName)
           || (state.sequence() == sequence && expiry.isExpired())) {
@@ -169,9 +192,10 @@ public final class CaptureService implements AutoCloseable {
   @Override
   public void close() {
     environment.lifetime().cancel();
-    for (Thread thread : List.of(captureThread, renewalThread)) {
+    for (Thread thread : List.of(captureThread, renewalThread, expiryThread)) {
       LockSupport.unpark(thread);
       Uninterruptibles.joinUninterruptibly(thread);
     }
+    amendments.close();
   }
 }

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import io.docfed.capture.amendment.AttemptRegistry;
+import io.docfed.capture.amendment.AttemptResolver;
+import io.docfed.capture.amendment.OwnerAmendments;
 import io.docfed.capture.batch.Batch;
 import io.docfed.capture.mirror.BatchComparison;
 import io.docfed.capture.mirror.CaptureWriter;
@@ -28,6 +31,7 @@ import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +63,9 @@ final class CaptureSession implements AutoCloseable {
   private final CaptureLease lease;
   private final ChangeStream stream;
   private final Barriers barriers;
+  private final OwnerAmendments amendments;
+  private final AttemptResolver resolver;
+  private final AttemptRegistry attempts;
   private final boolean hasOtherPartitions;
   private BatchComparison.State state;
   private Batch batch;
@@ -71,6 +78,7 @@ final class CaptureSession implements AutoCloseable {
 
   private boolean isScanning;
   private boolean isInTransaction;
+  private boolean isPostponed;
   private byte[] position;
 
   /** The time of the newest barrier in the batch. */
@@ -88,7 +96,9 @@ final class CaptureSession implements AutoCloseable {
   CaptureSession(
       CaptureEnvironment environment,
       CaptureLease lease,
+      OwnerAmendments amendments,
       @Nullable String resynchronizationReason) {
+    this.amendments = amendments;
     this.environment = environment;
     this.lease = lease;
     hasOtherPartitions = !environment.listOtherPartitions().isEmpty();
@@ -102,6 +112,8 @@ final class CaptureSession implements AutoCloseable {
           isFirstLoad() ? CaptureStatus.Phase.LOADING : CaptureStatus.Phase.RESYNCHRONIZING,
           Objects.requireNonNullElse(resynchronizationReason, lease.getStatus().detail()));
     }
+    resolver = amendments.bindCluster(checkpoint.clusterId());
+    List<String> committedIds = resolver.resolveEarlierAttempts(checkpoint.attemptIds());
     stream =
         isPositionLogged
             ? environment
@@ -112,7 +124,8 @@ final class CaptureSession implements AutoCloseable {
       lease.setPhase(
           lease.getStatus().phase(), Objects.requireNonNullElse(resynchronizationReason, ""));
     }
-    barriers = new Barriers(environment, stream);
+    attempts = new AttemptRegistry(isScanning ? List.of() : committedIds, stream::wakeUp);
+    barriers = new Barriers(environment, stream, attempts);
     batch = new Batch(environment.limits().batch(), isScanning);
     nextCommitNanos = environment.clock().getAsLong();
     nextStatusNanos = nextCommitNanos + STATUS_INTERVAL_NANOS;
@@ -130,6 +143,9 @@ final class CaptureSession implements AutoCloseable {
   /** Reads some rows or events, and commits the batch if that is due. */
   void runStep() {
     lease.checkHeld();
+    if (isPositionLogged && state.condition().isAvailable()) {
+      amendments.beginSession(attempts);
+    }
     barriers.emitIfDue();
     if (getNanosUntil(nextStatusNanos) <= 0) {
       lease.setRetainedBytes(stream.checkRetainedBytes());
@@ -156,6 +172,7 @@ final class CaptureSession implements AutoCloseable {
     return !isScanning
         && !isInTransaction
         && !barriers.isAwaitingRequiredBarrier()
+        && !attempts.holdsBatch()
         && (freshAsOf != null || !batch.isEmpty());
   }
 
@@ -181,13 +198,16 @@ final class CaptureSession implements AutoCloseable {
   private void applyEvent(ChangeEvent event) {
     isInTransaction = !(event instanceof ChangeEvent.Commit);
     switch (event) {
-      case ChangeEvent.Upsert upsert -> batch.upsertRow(upsert.key(), upsert.row());
-      case ChangeEvent.Delete delete -> batch.deleteRow(delete.key());
-      case ChangeEvent.Truncate truncate -> batch.truncateFragment(truncate.fragmentIndex());
-      case ChangeEvent.Barrier barrier -> {
-        LeaderTime time = barriers.receiveBarrier(barrier.token());
-        freshAsOf = time == null ? freshAsOf : time;
+      case ChangeEvent.Upsert upsert -> {
+        batch.upsertRow(upsert.key(), upsert.row());
+        attempts.recordBatchRow(upsert.key().id(), false);
       }
+      case ChangeEvent.Delete delete -> {
+        batch.deleteRow(delete.key());
+        attempts.recordBatchRow(delete.key().id(), false);
+      }
+      case ChangeEvent.Truncate truncate -> batch.truncateFragment(truncate.fragmentIndex());
+      case ChangeEvent.Barrier barrier -> receiveToken(barrier.token());
       case ChangeEvent.Commit commit -> {
         position = commit.position();
         if (!isPositionLogged && !mayBePositionLogged) {
@@ -198,7 +218,29 @@ final class CaptureSession implements AutoCloseable {
     }
   }
 
+  /**
+   * An amendment's echo needs no special case in the batch: the mirror has its rows, so it changes
+   * nothing.
+   */
+  private void receiveToken(String token) {
+    String attemptId = resolver.parseAttemptId(token);
+    if (attemptId != null) {
+      if (attempts.isUndecided(attemptId)) {
+        // After a manual COMMIT PREPARED, its rows are the owner's, and must not be logged twice.
+        var _ = resolver.decideOutcome(attemptId);
+      }
+      attempts.receiveEcho(attemptId);
+      return;
+    }
+    LeaderTime time = barriers.receiveBarrier(token);
+    freshAsOf = time == null ? freshAsOf : time;
+    if (attempts.isCommitAwaited() && !isPostponed) {
+      nextCommitNanos = environment.clock().getAsLong();
+    }
+  }
+
   private void commitBatch() {
+    isPostponed = false;
     boolean isFull = batch.getByteCount() >= environment.limits().batchBytes();
     nextCommitNanos = environment.clock().getAsLong() + (isFull ? 0 : COMMIT_INTERVAL_NANOS);
     stream.verifyContinuity();
@@ -217,6 +259,7 @@ final class CaptureSession implements AutoCloseable {
       return;
     }
     isPositionLogged = true;
+    attempts.recordCommit();
     stream.acknowledge(position);
     batch.close();
     batch = new Batch(environment.limits().batch(), false);
@@ -244,6 +287,7 @@ final class CaptureSession implements AutoCloseable {
       lease.setPhase(lease.getStatus().phase(), failure.getMessage());
     }
     nextCommitNanos = environment.clock().getAsLong() + RETRY_DELAY_NANOS;
+    isPostponed = true;
   }
 
   /**
@@ -314,7 +358,11 @@ final class CaptureSession implements AutoCloseable {
   }
 
   private Checkpoint createCheckpoint(BatchComparison.State next) {
-    return new Checkpoint(lease.getCheckpoint().clusterId(), position, next.hasHiddenItems());
+    return new Checkpoint(
+        lease.getCheckpoint().clusterId(),
+        position,
+        next.hasHiddenItems(),
+        attempts.listForCheckpoint());
   }
 
   /** A new condition needs a commit number of its own. */
@@ -376,6 +424,7 @@ final class CaptureSession implements AutoCloseable {
 
   /** The reads must see all transactions of the batch, or they would overwrite newer values. */
   private void rereadDocuments(IdList ids) {
+    ids.forEach(id -> attempts.recordBatchRow(id, true));
     for (IdList part : ids.partition(IDS_PER_REREAD)) {
       for (FragmentView view : environment.source().views()) {
         stream.readRows(view.fragment().index(), part, batch::addRereadRow);
@@ -386,6 +435,7 @@ final class CaptureSession implements AutoCloseable {
 
   @Override
   public void close() {
+    amendments.endSession(attempts);
     stream.close();
     batch.close();
   }

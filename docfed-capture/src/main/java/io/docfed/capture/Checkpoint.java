@@ -4,6 +4,7 @@ import io.docfed.capture.mirror.BatchComparison;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
 import io.docfed.source.capture.OwnerDatabase;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -12,23 +13,31 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param clusterId see {@link OwnerDatabase#createStream}
  * @param position that of the last captured transaction, or empty before the first load
  * @param hasHiddenItems see {@link BatchComparison.State}
+ * @param attemptIds the amendments' attempts that may have committed, and have no echo up to the
+ *     position
  */
-record Checkpoint(long clusterId, byte[] position, boolean hasHiddenItems) {
+record Checkpoint(
+    long clusterId, byte[] position, boolean hasHiddenItems, List<String> attemptIds) {
   byte[] encode() {
     return Codecs.encode(
         output -> {
           output.writeSignedVarLong(clusterId);
           output.writeByteArray(position);
           output.writeBoolean(hasHiddenItems);
+          Codecs.writeList(output, attemptIds, (id, _) -> output.writeString(id));
         });
   }
 
   /** Returns the checkpoint of a new source for empty bytes. */
   static Checkpoint decode(byte[] encoded) {
     if (encoded.length == 0) {
-      return new Checkpoint(ThreadLocalRandom.current().nextLong(), new byte[0], false);
+      return new Checkpoint(ThreadLocalRandom.current().nextLong(), new byte[0], false, List.of());
     }
     ByteReader input = new ByteReader(encoded);
-    return new Checkpoint(input.readSignedVarLong(), input.readByteArray(), input.readBoolean());
+    return new Checkpoint(
+        input.readSignedVarLong(),
+        input.readByteArray(),
+        input.readBoolean(),
+        Codecs.readList(input, ByteReader::readString));
   }
 }

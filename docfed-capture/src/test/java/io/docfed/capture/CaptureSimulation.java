@@ -2,9 +2,13 @@ package io.docfed.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.reflect.Reflection;
+import io.docfed.capture.amendment.OwnerAmendments;
 import io.docfed.capture.batch.Batch;
+import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.capture.CaptureChunk;
@@ -21,8 +25,12 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.config.FederationLoader;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.ContinuityException;
 import java.nio.file.Path;
@@ -44,15 +52,20 @@ import java.util.stream.IntStream;
  * two competing nodes each. During any call of one node, owners commit, other nodes take steps, and
  * the call may fail. Requests to the log are lost, repeated and delayed.
  */
-final class CaptureSimulation implements CaptureLog {
+final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
   /** A safeguard that a run lacks, to show that the checks notice. */
   enum Defect {
     NONE,
     SKIPS_BARRIER,
     TRUSTS_POSITION,
     IGNORES_SEQUENCE,
-    IGNORES_OTHER_PARTITIONS
+    IGNORES_OTHER_PARTITIONS,
+    IGNORES_ROW_LOCKS,
+    COMMITS_BEFORE_RELEASE
   }
+
+  /** An attempt's part that the log has committed while the source followed this slot. */
+  private record CommittedPart(Source source, int slot, String attemptId, DocumentChange change) {}
 
   private static final Deadline NO_DEADLINE = Deadline.createUnlimited();
   private static final Federation FEDERATION =
@@ -65,7 +78,7 @@ final class CaptureSimulation implements CaptureLog {
             tags: {number: INTEGER, weight: BIGINT, text: VARCHAR}
             lines: {number: INTEGER, quantity: BIGINT, text: VARCHAR}
           templates:
-            live: {mode: live, store: {type: simulated}}
+            live: {mode: live, amendments: true, store: {type: simulated}}
           sources:
             north: {template: live, view: "SELECT order_id, region, remark, total, tags FROM orders WHERE region = 'north'"}
             south: {template: live, view: "SELECT order_id, region, remark, total, tags FROM orders WHERE region = 'south'"}
@@ -80,12 +93,23 @@ final class CaptureSimulation implements CaptureLog {
   private final Map<Source, SimulatedDatabase> databases = new LinkedHashMap<>();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Supplier<Decision>> delayedRequests = new ArrayList<>();
+  private final boolean hasAmendments;
+  private final List<SimulatedAttempt> attempts = new ArrayList<>();
+  private final List<CommittedPart> committedParts = new ArrayList<>();
+
+  /**
+   * The sources in which a restore or an operator may have overruled the log, with their slot at
+   * that time.
+   */
+  private final SetMultimap<Source, Integer> overruledSlots = HashMultimap.create();
+
   private boolean injectsFaults = true;
   private long nanos;
 
   /** A node's part of {@link CaptureService}, with random timeouts. */
   private final class Node {
     final CaptureEnvironment environment;
+    final OwnerAmendments amendments;
     CaptureLease lease;
     CaptureSession session;
     String resynchronizationReason;
@@ -93,6 +117,7 @@ final class CaptureSimulation implements CaptureLog {
 
     Node(CaptureEnvironment environment) {
       this.environment = environment;
+      amendments = new OwnerAmendments(environment);
     }
 
     void runStep() {
@@ -102,7 +127,7 @@ final class CaptureSimulation implements CaptureLog {
           lease =
               CaptureLease.acquire(
                   environment, readState(environment.source()), CaptureStatus.INITIAL);
-          session = new CaptureSession(environment, lease, resynchronizationReason);
+          session = new CaptureSession(environment, lease, amendments, resynchronizationReason);
         }
         if (injectsFaults && random.nextInt(10) == 0) {
           renewLease();
@@ -135,7 +160,8 @@ final class CaptureSimulation implements CaptureLog {
     }
   }
 
-  CaptureSimulation(long seed, Defect defect, Path directory) {
+  CaptureSimulation(long seed, Defect defect, boolean hasAmendments, Path directory) {
+    this.hasAmendments = hasAmendments;
     this.defect = defect;
     random = new Random(seed);
     CommitLog faultyLog =
@@ -181,6 +207,7 @@ final class CaptureSimulation implements CaptureLog {
       for (int step = 0; step < 600; step++) {
         nanos += TimeUnit.MILLISECONDS.toNanos(100);
         nodes.get(step % 3 * 2).runStep();
+        nodes.get(step % nodes.size()).amendments.expireAttempts();
       }
       databases.keySet().forEach(this::checkConverged);
       return mirrors.getBulkCaptureCount();
@@ -191,12 +218,99 @@ final class CaptureSimulation implements CaptureLog {
 
   /** The second node of a source rarely takes the lease, and then the first does not know. */
   private void runRandomNode() {
+    if (hasAmendments) {
+      runRandomAttempt();
+    }
     nanos += TimeUnit.MILLISECONDS.toNanos(random.nextInt(60));
     int index = random.nextInt(nodes.size());
     Node node = nodes.get(index);
     boolean isRivalIdle = nodes.get(index ^ 1).session == null;
     if (!node.isRunning && (node.session != null || isRivalIdle || random.nextInt(40) == 0)) {
       node.runStep();
+    }
+  }
+
+  int countCommittedParts() {
+    return committedParts.size();
+  }
+
+  /** An attempt that is not put back has lost its mediator. */
+  private void runRandomAttempt() {
+    if (attempts.size() < 3 && random.nextInt(4) == 0) {
+      DocumentId id = DocumentId.of(random.nextInt(8) * 128L);
+      Source holder =
+          databases.keySet().stream()
+              .filter(source -> mirrors.readRows(source).containsKey(RowKey.ofHeader(id)))
+              .findFirst()
+              .orElse(null);
+      if (databases.keySet().stream().allMatch(source -> readCondition(source).isAvailable())) {
+        attempts.add(
+            new SimulatedAttempt(
+                FEDERATION,
+                this,
+                random,
+                defect != Defect.COMMITS_BEFORE_RELEASE,
+                log.readHead(NO_DEADLINE),
+                id,
+                holder));
+      }
+    } else if (!attempts.isEmpty()) {
+      SimulatedAttempt attempt = attempts.remove(random.nextInt(attempts.size()));
+      if (attempt.runStep() && random.nextInt(150) > 0) {
+        attempts.add(attempt);
+      }
+    }
+    if (random.nextInt(30) == 0) {
+      nodes.get(random.nextInt(nodes.size())).amendments.expireAttempts();
+    }
+  }
+
+  @Override
+  public OwnerAmendments drawNode(Source source) {
+    int index = 2 * FEDERATION.getSources().indexOf(source) + random.nextInt(2);
+    return nodes.get(nodes.get(index).amendments.isStreaming() ? index : index ^ 1).amendments;
+  }
+
+  @Override
+  public Decision commitBatch(AmendmentBatch batch, Map<Source, DocumentChange> changes) {
+    return sendRequest(
+        () -> {
+          Decision decision = log.commitAmendments(batch, NO_DEADLINE);
+          if (decision instanceof Decision.Accepted) {
+            changes.forEach(
+                (source, change) ->
+                    committedParts.add(
+                        new CommittedPart(source, readSlot(source), batch.attemptId(), change)));
+            changes.keySet().forEach(this::checkMirror);
+          }
+          return decision;
+        });
+  }
+
+  private int readSlot(Source source) {
+    byte[] position = Checkpoint.decode(readState(source).checkpoint()).position();
+    return position.length == 0 ? 0 : SimulatedDatabase.getSlot(position);
+  }
+
+  private void restoreDatabase() {
+    Source source = FEDERATION.getSources().get(random.nextInt(databases.size()));
+    if (hasAmendments) {
+      overruledSlots.put(source, readSlot(source));
+    }
+    databases.get(source).restoreBackup();
+  }
+
+  /** Acts as an operator who commits or rolls back a prepared transaction by hand. */
+  private void endPreparedTransaction() {
+    Source source = FEDERATION.getSources().get(random.nextInt(databases.size()));
+    SimulatedWriter writer = databases.get(source).openWriter();
+    writer.dropOpenTransactions();
+    for (String name : writer.listPreparedNames()) {
+      boolean commits = random.nextBoolean();
+      if (!commits) {
+        overruledSlots.put(source, readSlot(source));
+      }
+      writer.endPrepared(name, commits);
     }
   }
 
@@ -207,7 +321,12 @@ final class CaptureSimulation implements CaptureLog {
   private void injectFault() {
     switch (random.nextInt(250)) {
       case 0 -> drawDatabase().dropSlots();
-      case 1 -> drawDatabase().restoreBackup();
+      case 1 -> restoreDatabase();
+      case 5 -> {
+        if (hasAmendments) {
+          endPreparedTransaction();
+        }
+      }
       case 2 -> drawDatabase().rewriteRows();
       case 3, 4 -> nodes.get(random.nextInt(nodes.size())).stopSession();
       default -> {}
@@ -310,7 +429,9 @@ final class CaptureSimulation implements CaptureLog {
       assertThat(databases.get(source).retainsChangesAfter(position))
           .as("the slot of %s is not ahead of the log", source)
           .isTrue();
-      checkRows(source, databases.get(source).findTransaction(position).rows());
+      if (!overruledSlots.containsEntry(source, readSlot(source))) {
+        checkRows(source, computeExpectedRows(source, position));
+      }
     }
     List<RowKey> headers =
         databases.keySet().stream()
@@ -320,6 +441,27 @@ final class CaptureSimulation implements CaptureLog {
                 partition -> mirrors.readRows(partition).keySet().stream().filter(RowKey::isHeader))
             .toList();
     assertThat(headers).as("the headers of the available partitions").doesNotHaveDuplicates();
+  }
+
+  /** L1 and L3: adds the committed amendments whose transactions follow the position. */
+  private SortedMap<RowKey, Row> computeExpectedRows(Source source, byte[] position) {
+    SimulatedDatabase.Transaction last = databases.get(source).findTransaction(position);
+    SortedMap<RowKey, Row> rows = new TreeMap<>(last.rows());
+    for (CommittedPart part : committedParts) {
+      if (part.source().equals(source)
+          && part.slot() == SimulatedDatabase.getSlot(position)
+          && last.preparedNames().stream().noneMatch(name -> name.endsWith(part.attemptId()))) {
+        for (RowChange row : part.change().rows()) {
+          rows.compute(
+              RowKey.ofChange(part.change().id(), row),
+              (key, _) ->
+                  row.after() != null && key.isHeader()
+                      ? row.after().with(Schema.VERSION_FIELD, null)
+                      : row.after());
+        }
+      }
+    }
+    return rows;
   }
 
   private void checkRows(Source source, SortedMap<RowKey, Row> ownerRows) {
@@ -354,6 +496,15 @@ final class CaptureSimulation implements CaptureLog {
     MirrorCondition condition = readCondition(source);
     assertThat(condition.isAvailable()).as("%s is available", source).isTrue();
     checkRows(source, databases.get(source).getRows());
+    assertThat(databases.get(source).openWriter().hasTransactions())
+        .as("%s has a leftover transaction", source)
+        .isFalse();
+    if (!overruledSlots.containsKey(source)) {
+      assertThat(committedParts)
+          .filteredOn(part -> part.source().equals(source))
+          .allMatch(
+              part -> databases.get(source).hasCommitted(part.attemptId()), "is in the database");
+    }
     for (InvalidRow row : condition.invalidRows()) {
       assertThat(
               !row.hasSharedId()

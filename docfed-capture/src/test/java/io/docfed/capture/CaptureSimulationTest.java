@@ -18,14 +18,23 @@ class CaptureSimulationTest {
   @Test
   void mirrorsHoldAPrefixOfTheTransactionsAndConverge() {
 
-    assertThat(IntStream.range(0, SEED_COUNT).parallel().map(this::runSeed).sum())
+    assertThat(IntStream.range(0, SEED_COUNT).parallel().map(seed -> runSeed(seed, false)).sum())
         .isGreaterThan(SEED_COUNT);
   }
 
-  /** Returns the count of bulk captures. */
-  private int runSeed(int seed) {
+  @Test
+  void amendmentsLoseNoUpdateAndLeaveNoPreparedTransaction() {
+    assertThat(IntStream.range(0, SEED_COUNT).parallel().map(seed -> runSeed(seed, true)).sum())
+        .isGreaterThan(5 * SEED_COUNT);
+  }
+
+  /** Returns the count of bulk captures, or of the committed parts of amendments. */
+  private int runSeed(int seed, boolean hasAmendments) {
     try {
-      return new CaptureSimulation(seed, CaptureSimulation.Defect.NONE, directory).run();
+      CaptureSimulation simulation =
+          new CaptureSimulation(seed, CaptureSimulation.Defect.NONE, hasAmendments, directory);
+      int bulkCaptureCount = simulation.run();
+      return hasAmendments ? simulation.countCommittedParts() : bulkCaptureCount;
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
     }
@@ -34,10 +43,15 @@ class CaptureSimulationTest {
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void detectsAnInjectedDefect(CaptureSimulation.Defect defect) {
+    boolean hasAmendments =
+        defect == CaptureSimulation.Defect.IGNORES_ROW_LOCKS
+            || defect == CaptureSimulation.Defect.COMMITS_BEFORE_RELEASE;
     assertThatThrownBy(
             () ->
                 IntStream.range(0, SEED_COUNT)
-                    .forEach(seed -> new CaptureSimulation(seed, defect, directory).run()))
+                    .forEach(
+                        seed ->
+                            new CaptureSimulation(seed, defect, hasAmendments, directory).run()))
         .isInstanceOf(AssertionError.class);
   }
 }

@@ -1,5 +1,6 @@
 package io.docfed.capture;
 
+import com.google.common.collect.Sets;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Source;
@@ -33,8 +34,12 @@ import java.util.function.BiConsumer;
 final class SimulatedDatabase implements OwnerDatabase {
   static final int TOAST_INDEX = 2;
 
-  /** A committed transaction, and all rows after it. */
-  record Transaction(int index, List<ChangeEvent> events, SortedMap<RowKey, Row> rows) {}
+  /** A committed transaction, all rows after it, and the names of the prepared ones up to it. */
+  record Transaction(
+      int index,
+      List<ChangeEvent> events,
+      SortedMap<RowKey, Row> rows,
+      Set<String> preparedNames) {}
 
   private final Source source;
   private final Random random;
@@ -47,6 +52,8 @@ final class SimulatedDatabase implements OwnerDatabase {
   private final List<Integer> changeLog = new ArrayList<>();
   private final Map<Integer, Integer> acknowledgedIndexesBySlot = new HashMap<>();
   private SortedMap<RowKey, Row> rows = new TreeMap<>();
+  private final SimulatedWriter writer;
+  private Set<String> preparedNames = Set.of();
   private int catalogVersion;
   private int restartCount;
   private int slotCount;
@@ -58,6 +65,36 @@ final class SimulatedDatabase implements OwnerDatabase {
     this.random = random;
     this.callHook = callHook;
     this.defect = defect;
+    writer = new SimulatedWriter(this, callHook);
+  }
+
+  static int getSlot(byte[] position) {
+    return ByteBuffer.wrap(position).getInt(0);
+  }
+
+  boolean isInView(RowKey key, Row row) {
+    return !key.isHeader() || row.get(1).equals(source.name());
+  }
+
+  boolean hasCommitted(String attemptId) {
+    return preparedNames.stream().anyMatch(name -> name.endsWith(attemptId));
+  }
+
+  /** A null value is a delete. */
+  void commitPrepared(String name, SortedMap<RowKey, Row> writes) {
+    List<ChangeEvent> events = new ArrayList<>();
+    rows = new TreeMap<>(rows);
+    writes.forEach(
+        (key, row) -> {
+          if (row == null) {
+            deleteRow(key, events);
+          } else {
+            upsertRow(key, row, Set.of(), events);
+          }
+        });
+    events.add(new ChangeEvent.Barrier(name));
+    preparedNames = Sets.union(preparedNames, Set.of(name)).immutableCopy();
+    append(events);
   }
 
   SortedMap<RowKey, Row> getRows() {
@@ -84,13 +121,19 @@ final class SimulatedDatabase implements OwnerDatabase {
 
   void commitRandomTransaction() {
     List<ChangeEvent> events = new ArrayList<>();
+    SortedMap<RowKey, Row> previousRows = rows;
     rows = new TreeMap<>(rows);
     for (int remaining = random.nextInt(20) == 0 ? 40 : random.nextInt(1, 5);
         remaining > 0;
         remaining--) {
       changeRandomRow(events);
     }
-    append(events);
+    if (defect != CaptureSimulation.Defect.IGNORES_ROW_LOCKS
+        && events.stream().anyMatch(writer::blocksEvent)) {
+      rows = previousRows;
+    } else {
+      append(events);
+    }
   }
 
   private void changeRandomRow(List<ChangeEvent> events) {
@@ -169,11 +212,14 @@ final class SimulatedDatabase implements OwnerDatabase {
 
   private void append(List<ChangeEvent> events) {
     changeLog.add(transactionsById.size());
-    transactionsById.add(new Transaction(changeLog.size() - 1, events, rows));
+    transactionsById.add(new Transaction(changeLog.size() - 1, events, rows, preparedNames));
   }
 
   /** Changes rows without events, as DDL can. */
   void rewriteRows() {
+    if (writer.hasTransactions()) {
+      return;
+    }
     rows = new TreeMap<>(rows);
     rows.replaceAll((_, row) -> row.with(TOAST_INDEX, "rewritten " + catalogVersion));
     catalogVersion++;
@@ -190,6 +236,8 @@ final class SimulatedDatabase implements OwnerDatabase {
       int size = Math.max(1, changeLog.size() - random.nextInt(10));
       changeLog.subList(size, changeLog.size()).clear();
       rows = transactionsById.get(changeLog.getLast()).rows();
+      preparedNames = transactionsById.get(changeLog.getLast()).preparedNames();
+      writer.dropTransactions();
       acknowledgedIndexesBySlot.replaceAll((_, index) -> Math.min(index, size - 1));
       restartCount++;
     }
@@ -198,6 +246,10 @@ final class SimulatedDatabase implements OwnerDatabase {
   @Override
   public ChangeStream createStream(long clusterId, Deadline lifetime) {
     callHook.run();
+    if (!writer.listPreparedNames().isEmpty()) {
+      throw DocfedException.createSourceUnreachable(
+          List.of(source.name()), "a new slot waits for a prepared transaction");
+    }
     acknowledgedIndexesBySlot.put(++slotCount, changeLog.size());
     return new SlotStream(slotCount, changeLog.size());
   }
@@ -214,6 +266,11 @@ final class SimulatedDatabase implements OwnerDatabase {
       throw new ContinuityException("the position is lost");
     }
     return new SlotStream(fields.getInt(0), Math.min(index + 1, changeLog.size()));
+  }
+
+  @Override
+  public SimulatedWriter openWriter() {
+    return writer;
   }
 
   @Override

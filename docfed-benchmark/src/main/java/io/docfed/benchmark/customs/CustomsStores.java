@@ -45,7 +45,7 @@ public final class CustomsStores {
                     .put("type", assignment.type())
                     .set("options", MAPPER.valueToTree(assignment.options()));
                 if (assignment.isLive()) {
-                  ((ObjectNode) source).put("mode", "live");
+                  ((ObjectNode) source).put("mode", "live").put("amendments", true);
                 }
               }
             });

@@ -5,10 +5,13 @@ import com.google.common.collect.Lists;
 import io.docfed.capture.CaptureEnvironment;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.change.RowKey;
+import io.docfed.model.change.RowSelection;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
@@ -24,14 +27,17 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a source's mirror, and the ids of the other partitions, at one snapshot. Only capture
- * changes a mirror, so every snapshot since its last commit has the same rows.
+ * Reads a source's mirror, and the ids of the other partitions, at one snapshot. Capture and
+ * amendments never change the same rows at the same time, so a batch's rows are the same at every
+ * snapshot after its last event.
  */
 public final class MirrorReader {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
@@ -81,6 +87,34 @@ public final class MirrorReader {
       }
     }
     return documents;
+  }
+
+  /** Returns the selected rows, but no more than one beyond {@link RowSelection#MAX_ROW_COUNT}. */
+  public SortedMap<RowKey, Row> readRows(RowSelection selection) {
+    DocumentId id = selection.id();
+    SortedMap<RowKey, Row> rows = new TreeMap<>();
+    List<RowCursor> cursors = fetchDocuments(IdList.of(id)).getOrDefault(id, List.of());
+    for (int index = 0; index < cursors.size(); index++) {
+      Fragment fragment = projections.get(index).getFragment();
+      RowCursor cursor = cursors.get(index);
+      if (fragment.isHeader()
+          ? selection.contains(RowKey.ofHeader(id))
+          : selection.isWholeDocument()) {
+        for (Row row = cursor.peekRow();
+            row != null && rows.size() <= RowSelection.MAX_ROW_COUNT;
+            row = cursor.peekRow()) {
+          rows.put(RowKey.of(id, fragment.index(), fragment.isHeader() ? null : row.getKey()), row);
+          cursor.advance();
+        }
+      }
+      for (Object key : selection.listItemKeys(fragment.index())) {
+        Row row = cursor.takeItem(key);
+        if (row != null) {
+          rows.put(RowKey.of(id, fragment.index(), key), row);
+        }
+      }
+    }
+    return rows;
   }
 
   private RowCursor openCursor(

@@ -11,6 +11,7 @@ import io.docfed.commitlog.raft.CommitLogSupervisor;
 import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.host.DefinitionHost;
 import io.docfed.rpc.Credentials;
+import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.server.MediatorNode;
@@ -121,7 +122,8 @@ public final class RunningNode implements AutoCloseable {
             SourceHost.start(
                 bootstrap,
                 path,
-                (definition, transport) -> startCapture(definition, node, transport, path));
+                (definition, transport, routes) ->
+                    startCapture(definition, node, transport, routes, path));
         yield new Service(source, source::isReady, source.getFailure());
       }
       case VIEW -> {
@@ -137,11 +139,12 @@ public final class RunningNode implements AutoCloseable {
   }
 
   private static Closeable startCapture(
-      NodeDefinition definition, NodeConfig node, Transport transport, Path path) {
+      NodeDefinition definition, NodeConfig node, Transport transport, Routes routes, Path path) {
     Topology topology = definition.topology();
     Optional<CaptureNode> capture =
         CaptureNode.startIfNeeded(
             definition.federation(), topology, topology.getNode(node.getName()), transport, path);
+    capture.ifPresent(started -> started.addRoutes(routes));
     return () -> capture.ifPresent(CaptureNode::close);
   }
 

@@ -53,7 +53,8 @@ public final class DemoDatabases implements AutoCloseable {
           "wal_level=logical",
           "max_slot_wal_keep_size=4GB",
           "max_replication_slots=100",
-          "max_wal_senders=100");
+          "max_wal_senders=100",
+          "max_prepared_transactions=200");
 
   private final Path directory;
   private final int firstPort;

@@ -78,10 +78,14 @@ public sealed interface Command {
     ByteWriter output = new ByteWriter(512);
     switch (this) {
       case Amend(AmendmentBatch batch) -> {
-        output.writeByte(batch.checksVersion() ? 0 : 15);
+        output.writeByte(!batch.attemptId().isEmpty() ? 36 : batch.checksVersion() ? 0 : 15);
         batch.documentId().write(output);
         output.writeVarLong(batch.readSnapshot());
         Codecs.writeList(output, batch.members(), Command::writeMember);
+        if (!batch.attemptId().isEmpty()) {
+          output.writeBoolean(batch.checksVersion());
+          output.writeString(batch.attemptId());
+        }
       }
       case Upload(ChangePart.Chunk chunk, byte[] bytes) -> {
         output.writeByte(1);
@@ -159,13 +163,14 @@ public sealed interface Command {
   static Command read(ByteReader input) {
     int tag = input.readByte();
     return switch (tag) {
-      case 0, 15 ->
+      case 0, 15, 36 ->
           new Amend(
               new AmendmentBatch(
                   DocumentId.read(input),
                   input.readVarLong(),
                   Codecs.readList(input, Command::readMember),
-                  tag == 0));
+                  tag == 36 ? input.readBoolean() : tag == 0,
+                  tag == 36 ? input.readString() : ""));
       case 1 -> {
         if (!(ChangePart.read(input) instanceof ChangePart.Chunk chunk)) {
           throw new IllegalArgumentException("an upload must name a chunk");

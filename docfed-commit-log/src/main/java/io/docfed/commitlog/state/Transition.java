@@ -63,8 +63,9 @@ final class Transition {
       case Command.UploadImport(ImportChunkId id, byte[] bytes) ->
           imports.storeChunk(id, bytes, state.logMillis);
       case Command.AbandonImport(String importId) -> imports.abandonImport(importId);
-      case Command.Amend(AmendmentBatch batch) -> commitTransactions(batch.listTransactions());
-      case Command.Transact(TransactionRequest request) -> commitTransactions(List.of(request));
+      case Command.Amend(AmendmentBatch batch) ->
+          commitTransactions(batch.listTransactions(), batch.attemptId());
+      case Command.Transact(TransactionRequest request) -> commitTransactions(List.of(request), "");
       case Command.Capture(CaptureRequest request) ->
           new CaptureTransition(archive, state, imports, writes)
               .commitCapture(request, this::appendCaptured);
@@ -145,8 +146,8 @@ final class Transition {
   }
 
   /** Commits all requests under consecutive numbers. Each was computed on its predecessor. */
-  private Decision commitTransactions(List<TransactionRequest> requests) {
-    Decision rejection = findRejection(requests);
+  private Decision commitTransactions(List<TransactionRequest> requests, String attemptId) {
+    Decision rejection = findRejection(requests, attemptId);
     if (rejection != null) {
       return rejection;
     }
@@ -154,7 +155,12 @@ final class Transition {
       long number = appendChanges(new CommitRecord.Transaction(request.writes()));
       putNumber(Table.AMENDMENTS.createKey(request.getAmendmentId()), number);
     }
-    return new Decision.Accepted(state.position.number() - requests.size() + 1);
+    long firstNumber = state.position.number() - requests.size() + 1;
+    if (!attemptId.isEmpty()) {
+      putNumber(
+          Table.AMENDMENTS.createKey(AmendmentBatch.formatAttemptKey(attemptId)), firstNumber);
+    }
+    return new Decision.Accepted(firstNumber);
   }
 
   private long appendChanges(CommitRecord.DocumentChanges changes) {
@@ -176,7 +182,7 @@ final class Transition {
   }
 
   /** Duplicates come first: the copy of an accepted command must never be reported as a refusal. */
-  private @Nullable Decision findRejection(List<TransactionRequest> requests) {
+  private @Nullable Decision findRejection(List<TransactionRequest> requests, String attemptId) {
     for (int i = 0; i < requests.size(); i++) {
       long number = archive.findAmendment(requests.get(i).getAmendmentId());
       if (number != 0) {
@@ -194,15 +200,31 @@ final class Transition {
         return new Decision.Aborted(i);
       }
     }
-    return requests.stream().allMatch(this::isCurrent) ? null : new Decision.Conflict();
+    boolean isPrepared = !attemptId.isEmpty();
+    boolean isAttemptAborted =
+        isPrepared
+            && archive.readNumber(
+                    Table.ABORTS.createKey(AmendmentBatch.formatAttemptKey(attemptId)))
+                != 0;
+    return !isAttemptAborted
+            && requests.stream().allMatch(request -> isCurrent(request, isPrepared))
+        ? null
+        : new Decision.Conflict();
   }
 
-  private boolean isCurrent(TransactionRequest request) {
+  private boolean isCurrent(TransactionRequest request, boolean isPrepared) {
     long readSnapshot = request.readSnapshot();
     return readSnapshot >= state.getHorizon()
         && readSnapshot <= state.position.number()
         && request.writes().stream()
-            .allMatch(write -> readSnapshot >= findMinSnapshot(write, request.checksVersion()))
+            .allMatch(
+                write ->
+                    readSnapshot
+                        >= findMinSnapshot(
+                            write,
+                            request.checksVersion()
+                                || (!isPrepared
+                                    && write.info().kind() != AmendmentInfo.Kind.UPDATE)))
         && hasAllChunks(request.writes());
   }
 
@@ -212,10 +234,7 @@ final class Transition {
     return Longs.max(
         state.conflictBounds.getMinSnapshot(write),
         archive.readNumber(Table.DOCUMENT_HEADS.createKey(id)),
-        archive
-            .getCaptures()
-            .findMinSnapshot(
-                id, checksVersion || write.info().kind() != AmendmentInfo.Kind.UPDATE, ""));
+        archive.getCaptures().findMinSnapshot(id, checksVersion, ""));
   }
 
   private long appendCaptured(CommitRecord.Body body) {

@@ -20,6 +20,7 @@ import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentParser;
@@ -38,6 +39,7 @@ import java.io.SequenceInputStream;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -419,11 +421,44 @@ public final class AmendmentCoordinator implements AmendmentService {
   private PendingAmendment.Result runAmendment(
       PendingAmendment amendment, byte @Nullable [] smallBody) {
     PendingAmendment.Result result = queues.run(amendment);
+    if (result instanceof PendingAmendment.Refused(DocfedException error)
+        && (error.getCode() == ErrorCode.NOT_FOUND
+            || error.getCode() == ErrorCode.ALREADY_EXISTS)) {
+      result = Objects.requireNonNullElse(retryOnCurrentMirrors(amendment), result);
+    }
     return result instanceof PendingAmendment.Refused(DocfedException error)
         ? new PendingAmendment.Refused(
             amendment.guard.redactRefusal(
                 amendment.request.id(), checkDefinition(error, smallBody, amendment.epoch)))
         : result;
+  }
+
+  /**
+   * An owner may have inserted or deleted the header just before the request. Returns null if that
+   * is impossible, or cannot be found out.
+   */
+  private PendingAmendment.@Nullable Result retryOnCurrentMirrors(PendingAmendment refused) {
+    List<Source> liveRoots =
+        context.federation().getRootGroup().sources().stream().filter(Source::isLive).toList();
+    if (liveRoots.isEmpty()) {
+      return null;
+    }
+    PendingAmendment retry;
+    try {
+      LiveAttempt.sendBarriers(context, liveRoots).awaitAll();
+      retry =
+          new PendingAmendment(
+              refused.request,
+              refused.guard,
+              log.readHead(Deadline.createUnlimited()),
+              refused.epoch,
+              null);
+    } catch (DocfedException _) {
+      // The refusal is within the mirrors' max_staleness.
+      return null;
+    }
+    retry.maxBatchSize = refused.maxBatchSize;
+    return queues.run(retry);
   }
 
   private AmendmentOutcome resolveResult(AmendmentRequest request, PendingAmendment.Result result) {

@@ -9,12 +9,14 @@ import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.source.client.ShardWriter;
+import io.docfed.source.wire.OwnerCall;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ sealed interface AmendmentWriter {
       Shard shard, Snapshot snapshot, Deadline deadline);
 
   void leaseUploaded(Shard shard, DocumentId id, Deadline lease);
+
+  <R> CompletableFuture<R> callOwnerDatabase(Source source, OwnerCall<R> call, Deadline deadline);
 
   ChangePart uploadChunk(long readSnapshot, ShardChange change);
 
@@ -89,6 +93,12 @@ sealed interface AmendmentWriter {
     @Override
     public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {
       shards.leaseUploaded(shard, id, lease);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callOwnerDatabase(
+        Source source, OwnerCall<R> call, Deadline deadline) {
+      return shards.callOwnerDatabase(source, call, deadline);
     }
 
     @Override
@@ -150,6 +160,14 @@ sealed interface AmendmentWriter {
 
     @Override
     public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {}
+
+    /** An owner's database has no way to pretend. */
+    @Override
+    public <R> CompletableFuture<R> callOwnerDatabase(
+        Source source, OwnerCall<R> call, Deadline deadline) {
+      return CompletableFuture.failedFuture(
+          Refusals.createInvalid("a dry run cannot call the database of source " + source));
+    }
 
     @Override
     public ChangePart uploadChunk(long readSnapshot, ShardChange change) {

@@ -1,5 +1,7 @@
 package io.docfed.mediator.amendment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.ChangePart;
@@ -7,14 +9,18 @@ import io.docfed.commitlog.Decision;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.value.Row;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +28,17 @@ import org.jspecify.annotations.Nullable;
  * those whose result it learns, and leaves the others for the next pass.
  */
 final class BatchAttempt implements AutoCloseable {
+  /** Lets a mirror catch up, and the owner's waiting transactions run. */
+  private static final Duration LIVE_RETRY_DELAY = Duration.ofMillis(10);
+
   private final CoordinatorContext context;
   private final DocumentId id;
   private final Snapshot snapshot;
   private final Deadline lease = Deadline.createUnlimited();
+  private final LiveAttempt live;
+
+  /** The shortcuts without a read or from a predicted header take no locks. */
+  private final boolean allowsShortcuts;
 
   /** The uploaded chunks, except those of a batch that has or may have committed. */
   private final Set<ChangePart> unusedChunks = new HashSet<>();
@@ -37,6 +50,9 @@ final class BatchAttempt implements AutoCloseable {
     this.context = context;
     this.id = id;
     this.snapshot = snapshot;
+    live = new LiveAttempt(context, id);
+    allowsShortcuts =
+        context.federation().listLiveSources().stream().noneMatch(Source::hasPreparedWrites);
   }
 
   /** Returns whether the commit lost against another mediator or an import. */
@@ -50,7 +66,9 @@ final class BatchAttempt implements AutoCloseable {
     DocumentDraft draft;
     try {
       PreparedBatch prepared =
-          waiting.size() == 1 ? tryPrepareEarly(waiting.getFirst(), reader) : null;
+          waiting.size() == 1 && allowsShortcuts
+              ? tryPrepareEarly(waiting.getFirst(), reader)
+              : null;
       if (prepared != null) {
         return commitBatch(prepared.batch(), waiting, prepared.draft());
       }
@@ -64,6 +82,8 @@ final class BatchAttempt implements AutoCloseable {
     AmendmentBatch batch;
     try {
       BatchWriter writer = new BatchWriter(context, id, snapshot, unusedChunks::add);
+      draft.lockLiveRows(live, selected);
+      Row header = draft.getHeader();
       draft.readItems(Lists.transform(selected, amendment -> amendment.request));
       for (PendingAmendment amendment : selected) {
         if (!writer.isFull() && tryAddMember(amendment, draft, writer, members.isEmpty())) {
@@ -73,7 +93,9 @@ final class BatchAttempt implements AutoCloseable {
       if (members.isEmpty()) {
         return false;
       }
-      batch = createBatch(members, writer);
+      batch = createBatch(members, writer, header);
+    } catch (LiveAttempt.ConflictException e) {
+      return handleLiveConflict(selected, e);
     } catch (DocfedException e) {
       handleFailure(selected, draft, e);
       return false;
@@ -101,7 +123,7 @@ final class BatchAttempt implements AutoCloseable {
     }
     AmendmentBatch batch;
     try {
-      batch = createBatch(List.of(amendment), writer);
+      batch = createBatch(List.of(amendment), writer, draft.getHeader());
     } catch (DocfedException e) {
       if (Objects.equals(predicted, reader.readHeader())) {
         throw e;
@@ -111,11 +133,50 @@ final class BatchAttempt implements AutoCloseable {
     return Objects.equals(predicted, reader.readHeader()) ? new PreparedBatch(batch, draft) : null;
   }
 
-  /** An owner's change of other rows commutes with an amendment, unless that expects a version. */
-  private AmendmentBatch createBatch(List<PendingAmendment> members, BatchWriter writer) {
-    boolean checksVersion =
+  /**
+   * An owner's change of other rows commutes with an amendment, unless that expects a version, or
+   * depends on all rows of the document and has not locked them. Then the log must also have all of
+   * the owners' earlier commits.
+   *
+   * @param header before the batch
+   */
+  private AmendmentBatch createBatch(
+      List<PendingAmendment> members, BatchWriter writer, @Nullable Row header) {
+    List<Source> liveSources = context.federation().listLiveSources();
+    boolean expectsVersion =
         members.stream().anyMatch(member -> member.request.expectedVersion() != null);
-    return new AmendmentBatch(id, snapshot.number(), writer.prepare(lease), checksVersion);
+    List<Source> checkedSources =
+        switch (members.getFirst().request.operation()) {
+          case AmendmentRequest.Create _ ->
+              liveSources.stream()
+                  .filter(context.federation().getRootGroup().sources()::contains)
+                  .toList();
+          case AmendmentRequest.Update _ when !expectsVersion -> List.of();
+          default ->
+              liveSources.stream()
+                  .filter(source -> ChangeRouter.holdsDocument(source, requireNonNull(header)))
+                  .toList();
+        };
+    List<AmendmentBatch.Member> prepared = writer.prepare(lease, live, checkedSources);
+    boolean checksVersion =
+        expectsVersion || header == null || !checkedSources.stream().allMatch(live::hasLocks);
+    return new AmendmentBatch(id, snapshot.number(), prepared, checksVersion, live.getPreparedId());
+  }
+
+  /**
+   * Returns whether another mediator may be the cause. A lock on one row must not refuse a whole
+   * batch.
+   */
+  private boolean handleLiveConflict(List<PendingAmendment> selected, DocfedException conflict) {
+    live.close();
+    for (PendingAmendment amendment : selected) {
+      if (selected.size() > 1) {
+        amendment.maxBatchSize = Math.max(1, selected.size() / 2);
+      }
+      amendment.recordLiveConflict(conflict, selected.size() == 1);
+    }
+    LockSupport.parkNanos(LIVE_RETRY_DELAY.toNanos());
+    return conflict.getCode() == ErrorCode.OVERLOADED;
   }
 
   private static void addMember(
@@ -134,6 +195,7 @@ final class BatchAttempt implements AutoCloseable {
   void tryCreateWithoutReading(PendingAmendment amendment) {
     AmendmentRequest request = amendment.request;
     if (!(request.operation() instanceof AmendmentRequest.Create)
+        || !allowsShortcuts
         || amendment.maxBatchSize == 1
         || amendment.guard.hasRowFilter()) {
       return;
@@ -148,7 +210,8 @@ final class BatchAttempt implements AutoCloseable {
     try {
       BatchWriter writer = new BatchWriter(context, id, snapshot, unusedChunks::add);
       addMember(amendment, draft, writer);
-      batch = new AmendmentBatch(id, readSnapshot.getAsLong(), writer.prepare(lease));
+      batch =
+          new AmendmentBatch(id, readSnapshot.getAsLong(), writer.prepare(lease, live, List.of()));
     } catch (DocfedException e) {
       if (e.getCode() == ErrorCode.SOURCE_UNREACHABLE) {
         amendment.refuse(e);
@@ -245,6 +308,7 @@ final class BatchAttempt implements AutoCloseable {
     }
     switch (decision) {
       case Decision.Accepted(long firstNumber) -> {
+        live.recordCommit();
         keepChunks(batch);
         for (int i = 0; i < members.size(); i++) {
           members.get(i).result.complete(new PendingAmendment.Accepted(firstNumber + i));
@@ -276,6 +340,7 @@ final class BatchAttempt implements AutoCloseable {
   @Override
   public void close() {
     lease.cancel();
+    live.close();
     if (!unusedChunks.isEmpty()) {
       try {
         context.writer().discardChunks(List.copyOf(unusedChunks));

@@ -54,6 +54,7 @@ final class BatchWriter {
   private final Map<Source, List<DocumentChange>> unprepared = new LinkedHashMap<>();
   private final Map<Source, List<ChangePart>> uploaded = new LinkedHashMap<>();
   private final ByteWriter scratch = new ByteWriter();
+  private final LiveChanges liveChanges;
   private long inlineByteCount;
 
   BatchWriter(
@@ -64,6 +65,7 @@ final class BatchWriter {
     this.uploadListener = uploadListener;
     federation = context.federation();
     writer = context.writer();
+    liveChanges = new LiveChanges(federation);
 
     uploadPermits = context.uploadPermits();
     this.id = id;
@@ -93,6 +95,8 @@ final class BatchWriter {
       }
     }
     members.add(new AmendmentBatch.Member(info, epoch, changes.finish()));
+    liveChanges.addMember(changes.liveRows, changes.countHeaderParts());
+    inlineByteCount += changes.liveRows.getByteCount();
     inlineByteCount += Codecs.encode(info::write).length;
   }
 
@@ -100,8 +104,11 @@ final class BatchWriter {
    * Returns the members once every affected shard holds their changes durably.
    *
    * @param lease the caller cancels it once the batch has committed, or never will
+   * @param barrierSources the live sources whose earlier commits the log must have, besides the
+   *     changed ones
    */
-  List<AmendmentBatch.Member> prepare(Deadline lease) {
+  List<AmendmentBatch.Member> prepare(
+      Deadline lease, LiveAttempt attempt, List<Source> barrierSources) {
     List<Deadline> uploadDeadlines = new ArrayList<>();
     SourceCalls<Void> calls = new SourceCalls<>();
     unprepared.forEach(
@@ -121,13 +128,18 @@ final class BatchWriter {
           calls.add(source, writer.prepareUploaded(shard, id, parts, snapshot, deadline));
         });
     try {
+      if (!uploaded.isEmpty()) {
+        // An owner's rows must not stay locked for as long as that takes.
+        calls.awaitWrites();
+      }
+      List<AmendmentBatch.Member> prepared = liveChanges.prepare(attempt, members, barrierSources);
       calls.awaitWrites();
+      return prepared;
     } catch (DocfedException e) {
       // The dry run of a large amendment delays the other writes of its shard.
       uploadDeadlines.forEach(Deadline::cancel);
       throw e;
     }
-    return members;
   }
 
   /** Saves each resend during an outage from writing all its chunks to the log. */
@@ -159,6 +171,7 @@ final class BatchWriter {
   /** One amendment's changes. The parts with header rows come first. */
   private final class MemberChanges implements ChangeRouter.Sink {
     private final Map<Source, SourceChanges> changesBySource = new LinkedHashMap<>();
+    private final LiveChanges.Member liveRows = new LiveChanges.Member();
     private long itemByteCount;
     private final Supplier<Set<Source>> targets;
     private boolean holdsPermit;
@@ -169,6 +182,10 @@ final class BatchWriter {
 
     @Override
     public void accept(Source source, RowChange change) {
+      if (source.isLive()) {
+        liveRows.accept(source, change);
+        return;
+      }
       SourceChanges own = changesBySource.computeIfAbsent(source, _ -> new SourceChanges());
       if (change.fragmentIndex() == Schema.HEADER_INDEX) {
         own.headerRows.add(change);
@@ -205,6 +222,11 @@ final class BatchWriter {
       own.itemRows.clear();
       itemByteCount -= own.itemByteCount;
       own.itemByteCount = 0;
+    }
+
+    int countHeaderParts() {
+      return (int)
+          changesBySource.values().stream().filter(own -> !own.headerRows.isEmpty()).count();
     }
 
     List<ChangePart> finish() {

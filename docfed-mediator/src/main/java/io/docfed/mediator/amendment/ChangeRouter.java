@@ -42,7 +42,7 @@ final class ChangeRouter {
   }
 
   static boolean isWritable(ViewGroup group) {
-    return group.isRoot() || group.sources().stream().anyMatch(Source::isManaged);
+    return group.isRoot() || group.sources().stream().anyMatch(Source::isAmendable);
   }
 
   /** Returns the parts of the header that amendments read, the root first. */
@@ -133,7 +133,7 @@ final class ChangeRouter {
   }
 
   private static void emit(Source source, RowChange change, Sink sink) {
-    if (!source.isManaged()) {
+    if (!source.isAmendable()) {
       throw Refusals.readOnly(source);
     }
     sink.accept(source, change);

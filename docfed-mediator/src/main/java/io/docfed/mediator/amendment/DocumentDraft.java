@@ -63,6 +63,14 @@ final class DocumentDraft {
     return stored == null ? null : stored.row();
   }
 
+  /** Locks what the amendments may change in live sources, and continues from the locked values. */
+  void lockLiveRows(LiveAttempt attempt, List<PendingAmendment> amendments) {
+    if (stored != null) {
+      stored = attempt.lockRows(stored, amendments);
+      reader.useLockedRows(attempt);
+    }
+  }
+
   /** Returns the version that queries report. The header keeps the stored one, for its changes. */
   long getVersion() {
     return Math.max(
@@ -365,7 +373,7 @@ final class DocumentDraft {
                     holders.stream()
                         .anyMatch(
                             source ->
-                                source.isManaged() && source.getView(collection).selects(copy)))
+                                source.isAmendable() && source.getView(collection).selects(copy)))
             .map(copy -> new RowChange(collection.index(), copy, null))
             .toList();
     if (edit.patch() != null || deletes.isEmpty()) {

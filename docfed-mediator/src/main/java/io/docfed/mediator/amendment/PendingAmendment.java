@@ -30,6 +30,9 @@ final class PendingAmendment {
   /** After this time in the queue or in retries, a request is refused as overloaded. */
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
 
+  /** For how long a request is retried while an owner's locks or changes are in its way. */
+  private static final Duration LIVE_RETRY_TIMEOUT = Duration.ofSeconds(3);
+
   final AmendmentRequest request;
   final PolicyGuard guard;
   final LogHead startHead;
@@ -46,6 +49,7 @@ final class PendingAmendment {
   boolean hasLease;
 
   private @Nullable SourceReader earlyReader;
+  private @Nullable Deadline liveRetryDeadline;
 
   /** {@code earlyReader} began to read the document after the request arrived. */
   PendingAmendment(
@@ -73,6 +77,15 @@ final class PendingAmendment {
     if (!hasLease) {
       hasLease = true;
       retryDeadline = Deadline.after(RETRY_TIMEOUT);
+    }
+  }
+
+  /** Refuses the request if such conflicts have lasted too long, and this one was its own. */
+  void recordLiveConflict(DocfedException conflict, boolean isAlone) {
+    if (liveRetryDeadline == null) {
+      liveRetryDeadline = Deadline.after(LIVE_RETRY_TIMEOUT);
+    } else if (isAlone && liveRetryDeadline.isExpired()) {
+      refuse(conflict);
     }
   }
 

@@ -29,7 +29,7 @@ final class Refusals {
   static DocfedException readOnly(Source source) {
     String problem =
         source.isLive()
-            ? " is live: only its owner writes to its database, so its data cannot be amended"
+            ? " is live without amendments: true, so only its owner changes its data"
             : " is read-only, and its data cannot be amended";
     return createInvalid("source " + source + problem);
   }

@@ -24,6 +24,7 @@ import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import io.docfed.source.wire.IdConflict;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -70,6 +71,7 @@ final class SourceReader {
   private final CompletableFuture<Optional<Row>> prediction = new CompletableFuture<>();
 
   private volatile boolean isReading;
+  private @Nullable LiveAttempt liveAttempt;
   private Supplier<@Nullable StoredHeader> headerSupplier = this::fetchHeader;
 
   /** The search for some items at one source, which continues after {@code afterKey}. */
@@ -107,6 +109,15 @@ final class SourceReader {
   /** Returns whether the document is at {@code laterSnapshot} as this reader sees it. */
   boolean isValidAt(Snapshot laterSnapshot) {
     return laterSnapshot.isUnchangedSince(snapshot.number(), IdRange.closed(id, id));
+  }
+
+  /** Takes the items that the attempt has locked from it, instead of their mirrors. */
+  void useLockedRows(LiveAttempt attempt) {
+    liveAttempt = attempt;
+  }
+
+  private @Nullable Collection<Row> findLockedRows(Source source, Fragment collection) {
+    return liveAttempt == null ? null : liveAttempt.findLockedRows(source, collection);
   }
 
   /** Begins {@link #readHeader} on another thread. */
@@ -209,7 +220,7 @@ final class SourceReader {
   }
 
   UnmappedDataCheck createUnmappedDataCheck(AmendmentRequest request) {
-    return new UnmappedDataCheck(context, id, snapshot, request.info().bodyHash());
+    return new UnmappedDataCheck(context, id, snapshot, request.info().bodyHash(), liveAttempt);
   }
 
   WriteRuleCheck createWriteRuleCheck(PolicyGuard guard) {
@@ -226,7 +237,9 @@ final class SourceReader {
   }
 
   private void prefetchPage(PageFetcher.Request request) {
-    prefetchedPages.computeIfAbsent(request, _ -> fetcher.fetchPage(id, snapshot, request));
+    if (!request.source().hasPreparedWrites()) {
+      prefetchedPages.computeIfAbsent(request, _ -> fetcher.fetchPage(id, snapshot, request));
+    }
   }
 
   /**
@@ -399,7 +412,13 @@ final class SourceReader {
             (collection, keys) -> {
               found.put(collection, ArrayListMultimap.create());
               for (Source source : router.listHolders(collection, header)) {
-                searches.add(new ItemSearch(source, collection, keys));
+                Collection<Row> lockedRows = findLockedRows(source, collection);
+                if (lockedRows == null) {
+                  searches.add(new ItemSearch(source, collection, keys));
+                } else {
+                  lockedRows.forEach(
+                      row -> requireNonNull(found.get(collection)).put(row.getKey(), row));
+                }
               }
             });
     long[] itemBytesByRequest = new long[requests.size()];
@@ -441,6 +460,11 @@ final class SourceReader {
 
   /** Passes all items of a collection at one source to the consumer, a page at a time. */
   void scanItems(Source source, Fragment collection, Consumer<Row> consumer) {
+    Collection<Row> lockedRows = findLockedRows(source, collection);
+    if (lockedRows != null) {
+      lockedRows.forEach(consumer);
+      return;
+    }
     Object afterKey = null;
     do {
       SourceCalls<Page> call = new SourceCalls<>();

@@ -39,6 +39,7 @@ final class UnmappedDataCheck {
   private final DocumentId id;
   private final Snapshot snapshot;
   private final HashCode bodyHash;
+  private final @Nullable LiveAttempt liveAttempt;
 
   /** The rows that leave each managed database, as keys or as {@link RowChange#deleteAll}. */
   private final Map<Source, List<RowChange>> removalsBySource = new LinkedHashMap<>();
@@ -47,7 +48,12 @@ final class UnmappedDataCheck {
   private final Multimap<Source, UnmappedData> restoredData = HashMultimap.create();
 
   UnmappedDataCheck(
-      CoordinatorContext context, DocumentId id, Snapshot snapshot, HashCode bodyHash) {
+      CoordinatorContext context,
+      DocumentId id,
+      Snapshot snapshot,
+      HashCode bodyHash,
+      @Nullable LiveAttempt liveAttempt) {
+    this.liveAttempt = liveAttempt;
     this.bodyHash = bodyHash;
     this.context = context;
     this.id = id;
@@ -205,14 +211,16 @@ final class UnmappedDataCheck {
         (source, rows) ->
             calls.add(
                 source,
-                context
-                    .writer()
-                    .listAffectedData(
-                        context.federation().getShard(source, id),
-                        new DocumentChange(id, rows),
-                        moveHash,
-                        snapshot,
-                        Deadline.after(getTimeout(rows)))));
+                liveAttempt != null && liveAttempt.hasLocks(source)
+                    ? liveAttempt.listAffectedData(source, new DocumentChange(id, rows))
+                    : context
+                        .writer()
+                        .listAffectedData(
+                            context.federation().getShard(source, id),
+                            new DocumentChange(id, rows),
+                            moveHash,
+                            snapshot,
+                            Deadline.after(getTimeout(rows)))));
     Iterator<List<UnmappedData>> results = calls.awaitWrites().iterator();
     Map<Source, List<UnmappedData>> affected = new LinkedHashMap<>();
     rowsBySource.keySet().forEach(source -> affected.put(source, results.next()));

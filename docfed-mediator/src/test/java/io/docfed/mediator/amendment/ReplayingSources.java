@@ -14,6 +14,7 @@ import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
@@ -32,6 +33,7 @@ import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.SourceClient.Response;
+import io.docfed.source.wire.OwnerCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -254,6 +256,12 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   private static <T> CompletableFuture<T> failUnreachable(Shard shard) {
     return CompletableFuture.failedFuture(
         DocfedException.createSourceUnreachable(List.of(shard.source().name()), "stopped"));
+  }
+
+  @Override
+  public <R> CompletableFuture<R> callOwnerDatabase(
+      Source source, OwnerCall<R> call, Deadline deadline) {
+    throw new AssertionError("the federation has no live source, but " + source + " got " + call);
   }
 
   @Override

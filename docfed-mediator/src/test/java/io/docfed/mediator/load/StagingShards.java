@@ -9,6 +9,7 @@ import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.change.UnmappedData;
@@ -22,6 +23,7 @@ import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.wire.OwnerCall;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -98,6 +100,12 @@ final class StagingShards implements ShardWriter, SourceClient {
   @Override
   public void leaseUploaded(Shard shard, DocumentId id, Deadline lease) {
     throw new AssertionError("imports do not prepare amendments");
+  }
+
+  @Override
+  public <R> CompletableFuture<R> callOwnerDatabase(
+      Source source, OwnerCall<R> call, Deadline deadline) {
+    throw new AssertionError("the federation has no live source, but " + source + " got " + call);
   }
 
   @Override

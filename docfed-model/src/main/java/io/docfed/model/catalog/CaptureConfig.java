@@ -7,5 +7,7 @@ import java.time.Duration;
  *
  * @param database the type and the options of the owner's database
  * @param maxStaleness how far the mirror may lag behind the database before queries fail
+ * @param allowsAmendments whether the owner lets amendments write to the database
  */
-public record CaptureConfig(StoreConfig database, Duration maxStaleness) {}
+public record CaptureConfig(
+    StoreConfig database, Duration maxStaleness, boolean allowsAmendments) {}

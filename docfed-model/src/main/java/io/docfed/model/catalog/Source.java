@@ -63,13 +63,25 @@ public record Source(
     return mode == SourceMode.READ_ONLY;
   }
 
-  /** Returns whether amendments and imports may change the source's rows. */
+  /** Returns whether only amendments and imports change the source's rows. */
   public boolean isManaged() {
     return mode == SourceMode.MANAGED;
   }
 
   public boolean isLive() {
     return mode == SourceMode.LIVE;
+  }
+
+  /**
+   * Returns whether the source is live, and amendments write to its database by prepared
+   * transactions.
+   */
+  public boolean hasPreparedWrites() {
+    return capture != null && capture.allowsAmendments();
+  }
+
+  public boolean isAmendable() {
+    return isManaged() || hasPreparedWrites();
   }
 
   /** Returns the settings of the system that holds the rows: for a live source, the owner's. */
@@ -90,7 +102,9 @@ public record Source(
         ranges,
         replicaCount,
         capture == null ? database : store,
-        capture == null ? null : new CaptureConfig(database, capture.maxStaleness()));
+        capture == null
+            ? null
+            : new CaptureConfig(database, capture.maxStaleness(), capture.allowsAmendments()));
   }
 
   public Source withViews(List<FragmentView> newViews) {

@@ -30,6 +30,12 @@ public record RowKey(
     return of(id, Schema.HEADER_INDEX, null);
   }
 
+  public static RowKey ofChange(DocumentId id, RowChange change) {
+    return change.fragmentIndex() == Schema.HEADER_INDEX
+        ? ofHeader(id)
+        : of(id, change.fragmentIndex(), change.getKey());
+  }
+
   public boolean isValid() {
     return unmappedText == null;
   }

@@ -35,6 +35,7 @@ final class SourceReader {
     "mode",
     "read_only",
     "max_staleness",
+    "amendments",
     "allow_copies",
     "shards",
     "replicas",
@@ -138,8 +139,10 @@ final class SourceReader {
 
   private @Nullable CaptureConfig readCapture(SourceMode mode, StoreConfig store) {
     if (mode != SourceMode.LIVE) {
-      if (entry.find("max_staleness").isPresent()) {
-        throw entry.get("max_staleness").createError("applies only to a source with mode: live");
+      for (String key : List.of("max_staleness", "amendments")) {
+        if (entry.find(key).isPresent()) {
+          throw entry.get(key).createError("applies only to a source with mode: live");
+        }
       }
       return null;
     }
@@ -153,7 +156,8 @@ final class SourceReader {
     }
     return new CaptureConfig(
         new StoreConfig(store.type(), List.of(), List.of(), store.options()),
-        find("max_staleness").map(ConfigNode::asDuration).orElse(DEFAULT_MAX_STALENESS));
+        find("max_staleness").map(ConfigNode::asDuration).orElse(DEFAULT_MAX_STALENESS),
+        find("amendments").map(ConfigNode::asBoolean).orElse(false));
   }
 
   private Optional<ConfigNode> find(String key) {

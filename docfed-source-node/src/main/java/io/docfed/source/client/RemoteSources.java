@@ -1,5 +1,8 @@
 package io.docfed.source.client;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.model.Deadline;
@@ -20,6 +23,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Transport;
+import io.docfed.source.wire.OwnerCall;
 import io.docfed.source.wire.SourceMethods;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timer;
@@ -36,6 +40,7 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   private final Schema schema;
   private final List<ReplicaSet> replicaSets;
   private final Map<String, CostEstimator> costEstimators = new HashMap<>();
+  private final Map<Source, OwnerDatabaseClient> ownerDatabases;
 
   /** Its thread starts with the first call to a shard that has several replicas. */
   private final Timer hedgeTimer =
@@ -54,6 +59,12 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
                         costEstimators.computeIfAbsent(
                             shard.source().name(), _ -> new CostEstimator())))
             .toList();
+    ownerDatabases =
+        Maps.toMap(
+            federation.listLiveSources(),
+            source ->
+                new OwnerDatabaseClient(
+                    schema, replicaSets.get(federation.getShards(source).getFirst().index())));
   }
 
   @Override
@@ -96,6 +107,10 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   @Override
   public CompletableFuture<Void> checkChanges(
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
+    if (shard.source().hasPreparedWrites()) {
+      return callOwnerDatabase(shard.source(), new OwnerCall.CheckChanges(changes), deadline)
+          .thenAccept(_ -> {});
+    }
     return sendChanges(
         SourceMethods.CHECK_CHANGES,
         replicaSets.get(shard.index()),
@@ -112,6 +127,10 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
       @Nullable HashCode moveHash,
       Snapshot snapshot,
       Deadline deadline) {
+    if (shard.source().hasPreparedWrites()) {
+      return callOwnerDatabase(
+          shard.source(), new OwnerCall.ListAffectedData(OwnerCall.NO_ATTEMPT, change), deadline);
+    }
     ByteWriter request = beginPrepareRequest(shard, snapshot);
     change.write(request);
     request.writeByteArray(moveHash == null ? new byte[0] : moveHash.asBytes());
@@ -122,6 +141,9 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   @Override
   public CompletableFuture<List<WriteRule>> listWriteRules(
       Shard shard, Snapshot snapshot, Deadline deadline) {
+    if (shard.source().hasPreparedWrites()) {
+      return callOwnerDatabase(shard.source(), new OwnerCall.ListWriteRules(), deadline);
+    }
     byte[] request = beginPrepareRequest(shard, snapshot).toByteArray();
     return ReplicaBroadcast.send(
             replicaSets.get(shard.index()),
@@ -195,6 +217,12 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
     request.writeVarLong(snapshot.number());
     request.writeVarLong(snapshot.getLastCommit(shard));
     return request;
+  }
+
+  @Override
+  public <R> CompletableFuture<R> callOwnerDatabase(
+      Source source, OwnerCall<R> call, Deadline deadline) {
+    return requireNonNull(ownerDatabases.get(source), source.name()).send(call, deadline);
   }
 
   @Override

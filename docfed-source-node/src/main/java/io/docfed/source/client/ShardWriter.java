@@ -4,11 +4,13 @@ import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.source.wire.OwnerCall;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,9 @@ public interface ShardWriter {
    * commit. Without a lease, the shard fences it once it delays another write. Does not block.
    */
   void leaseUploaded(Shard shard, DocumentId id, Deadline lease);
+
+  /** Calls the node that follows a live source's database, without blocking. */
+  <R> CompletableFuture<R> callOwnerDatabase(Source source, OwnerCall<R> call, Deadline deadline);
 
   /**
    * Begins to stage the shard's part of an import. {@code importId} matches [A-Za-z0-9_-]{1,64}.

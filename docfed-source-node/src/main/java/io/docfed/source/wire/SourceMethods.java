@@ -99,12 +99,21 @@ public final class SourceMethods {
    */
   public static final int LIST_WRITE_RULES = 169;
 
+  /** An {@link OwnerCall} to a replica of a live source's first shard. */
+  public static final int CALL_OWNER_DATABASE = 181;
+
   private SourceMethods() {}
 
   /** Returns whether the method stages changes, or depends on the rows that they may have. */
   public static boolean isWrite(int method) {
     return switch (method) {
-      case PREPARE, PREPARE_UPLOADED, CHECK_CHANGES, LOAD_CHUNK, GENERATE_IMPORT, FINISH_IMPORT ->
+      case CALL_OWNER_DATABASE,
+          PREPARE,
+          PREPARE_UPLOADED,
+          CHECK_CHANGES,
+          LOAD_CHUNK,
+          GENERATE_IMPORT,
+          FINISH_IMPORT ->
           true;
       default -> false;
     };

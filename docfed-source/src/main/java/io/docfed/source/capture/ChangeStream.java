@@ -15,6 +15,9 @@ public interface ChangeStream extends AutoCloseable {
   /** Returns the next event, or null if none arrives within the timeout. */
   @Nullable ChangeEvent pollEvent(Duration timeout);
 
+  /** Makes the present or the next {@link #pollEvent} return soon. Any thread may call it. */
+  default void wakeUp() {}
+
   /**
    * Commits a transaction whose only event is a {@link ChangeEvent.Barrier}. It follows every
    * transaction that has committed, or that a read has seen, before this call.

@@ -34,6 +34,12 @@ public interface OwnerDatabase {
    */
   ChangeStream resumeStream(long clusterId, byte[] position, Deadline lifetime);
 
+  /**
+   * Opens no connection yet. Called only for a source with {@code amendments: true}, which {@link
+   * #checkPrerequisites} must refuse if the database cannot prepare.
+   */
+  OwnerWriter openWriter();
+
   /** Removes all that capture of this source has put into the database, and describes each step. */
   List<String> releaseResources();
 }

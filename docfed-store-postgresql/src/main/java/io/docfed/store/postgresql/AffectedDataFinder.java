@@ -45,7 +45,7 @@ final class AffectedDataFinder {
         ARRAY(SELECT confrelid::text FROM pg_constraint WHERE conrelid = c.oid AND confdeltype IN ('n', 'd'))
       FROM pg_class c, pg_stat_get_xact_tuples_deleted(oid) deleted, pg_stat_get_xact_tuples_updated(oid) updated
       WHERE relkind = 'r' AND relpersistence <> 't' AND deleted + updated > 0
-        AND relnamespace NOT IN ('pg_catalog'::regnamespace, {})""";
+        AND relnamespace NOT IN ('pg_catalog'::regnamespace, coalesce(to_regnamespace({}), 0))""";
 
   /**
    * The rows of one table that this session has deleted and updated.
@@ -232,7 +232,7 @@ final class AffectedDataFinder {
     Sql.of(
             COUNTER_QUERY,
             OwnerRules.selectTableIds(tables),
-            Sql.bind(settings.sideSchema(), "regnamespace"))
+            Sql.bind(settings.sideSchema(), "text"))
         .queryRows(
             connection,
             row ->

@@ -6,11 +6,15 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoreConfig;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
 import io.docfed.store.postgresql.driver.OversizedRowException;
 import io.docfed.store.postgresql.table.MappedTable;
+import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -18,6 +22,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
+import java.util.function.Function;
 
 /** The database of a live source, with the options and the mapping rules of a read-only one. */
 public final class MappedDatabase {
@@ -25,6 +30,16 @@ public final class MappedDatabase {
   private static final String OUTPUT_SETTINGS =
       "SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET bytea_output = 'hex'"
           + "; SET extra_float_digits = 3; SET statement_timeout = 0; SET idle_session_timeout = 0";
+
+  /**
+   * An amendment yields before an owner's transaction could be chosen to resolve a deadlock. A
+   * prepared transaction must survive a failover to a synchronous standby.
+   */
+  private static final String WRITE_SETTINGS =
+      "SET lock_timeout = '100ms'; SET statement_timeout = '5s'; SET idle_in_transaction_session_timeout = '3s'; SET idle_session_timeout = 0"
+          + "; SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') IN ('off', 'local')";
+
+  private static final Duration WRITE_SOCKET_TIMEOUT = Duration.ofSeconds(8);
 
   private final PostgresSettings settings;
 
@@ -53,7 +68,15 @@ public final class MappedDatabase {
     Properties properties = settings.endpoint().getProperties();
     properties.setProperty("binaryTransfer", "false");
     properties.setProperty("socketTimeout", String.valueOf(socketTimeout.toSeconds()));
-    return connect(properties, "SET lock_timeout = '1s'; SET synchronous_commit = local");
+    return connect(
+        properties, OUTPUT_SETTINGS + "; SET lock_timeout = '1s'; SET synchronous_commit = local");
+  }
+
+  /** Opens a connection in which the owner's triggers and defaults see the owner's settings. */
+  public Connection connectForWrites() throws SQLException {
+    Properties properties = settings.endpoint().getProperties();
+    properties.setProperty("socketTimeout", String.valueOf(WRITE_SOCKET_TIMEOUT.toSeconds()));
+    return connect(properties, WRITE_SETTINGS);
   }
 
   /** Opens a connection as cheaply as possible, for a query that no setting affects. */
@@ -69,7 +92,7 @@ public final class MappedDatabase {
     properties.setProperty("replication", "database");
     properties.setProperty("preferQueryMode", "simple");
     properties.setProperty("assumeMinServerVersion", "10");
-    return connect(properties, "SET lock_timeout = 0");
+    return connect(properties, OUTPUT_SETTINGS + "; SET lock_timeout = 0");
   }
 
   private Connection connect(Properties properties, String initializationSql) throws SQLException {
@@ -81,12 +104,7 @@ public final class MappedDatabase {
         throw createError(
             "mode: live needs PostgreSQL 14 or later, but the server has version " + version);
       }
-      statement.execute(
-          String.join(
-              "; ",
-              Database.formatSessionSettings(settings).text(),
-              OUTPUT_SETTINGS,
-              initializationSql));
+      statement.execute(Database.formatSessionSettings(settings).text() + "; " + initializationSql);
       return connection;
     } catch (SQLException | RuntimeException e) {
       connection.close();
@@ -97,6 +115,29 @@ public final class MappedDatabase {
   /** Binds every fragment, in the order of the source's views, or throws SOURCE_ERROR. */
   public List<MappedTable> bindTables(Connection connection) throws SQLException {
     return settings.bindTables(connection);
+  }
+
+  /**
+   * Applies the change in the connection's transaction, which the caller rolls back. See {@link
+   * AffectedDataFinder}.
+   */
+  public List<UnmappedData> listAffectedData(
+      Connection connection,
+      List<MappedTable> tables,
+      DocumentChange change,
+      Function<DocumentChange, List<Sql>> statementWriter)
+      throws SQLException {
+    return new AffectedDataFinder(settings, connection, tables)
+        .listAffectedData(change, statementWriter);
+  }
+
+  public List<WriteRule> listWriteRules(Connection connection, List<MappedTable> tables)
+      throws SQLException {
+    return WriteRuleReader.readRules(connection, tables);
+  }
+
+  public DocfedException translateWriteError(SQLException error) {
+    return Database.translateWriteError(settings, error);
   }
 
   public DocfedException createError(String problem) {

@@ -125,7 +125,12 @@ final class OrderDatabases implements AutoCloseable {
   private final Path directory = Files.createTempDirectory("docfed-live");
   private final PortRange ports = PortRange.reserve();
   private final LocalPostgres server =
-      new LocalPostgres(directory, ports.firstPort(), "fsync=off", "wal_level=logical");
+      new LocalPostgres(
+          directory,
+          ports.firstPort(),
+          "fsync=off",
+          "wal_level=logical",
+          "max_prepared_transactions=50");
 
   private OrderDatabases() throws IOException {}
 

@@ -27,6 +27,7 @@ import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.StatusReason;
 import io.docfed.source.node.SourceNode;
 import io.docfed.source.node.lifecycle.NodeState;
+import io.docfed.source.wire.OwnerCall;
 import io.docfed.source.wire.SourceMethods;
 import java.io.Closeable;
 import java.io.IOException;
@@ -54,7 +55,9 @@ public final class SourceHost implements AutoCloseable {
 
   /** Starts what runs beside the node for one version, such as a live source's capture. */
   public interface Companion {
-    Closeable start(NodeDefinition definition, Transport transport) throws IOException;
+    /** May add a handler of {@link SourceMethods#CALL_OWNER_DATABASE} to the routes. */
+    Closeable start(NodeDefinition definition, Transport transport, Routes routes)
+        throws IOException;
   }
 
   /** A node, the definition under which it has opened, and its clients' version. */
@@ -79,6 +82,7 @@ public final class SourceHost implements AutoCloseable {
   private volatile @Nullable NodeDefinition refusedDefinition;
   private Deadline reopenTime = Deadline.afterMillis(0);
   private @Nullable Closer companionResources;
+  private volatile Routes companionRoutes = createCompanionRoutes();
   private long servedVersion;
 
   private SourceHost(DefinitionHost.Bootstrap bootstrap, Path directory, Companion companion) {
@@ -306,6 +310,8 @@ public final class SourceHost implements AutoCloseable {
       return null;
     }
     var _ = node.getFailure().thenAccept(host.getFailure()::complete);
+    node.getRoutes()
+        .addInline(SourceMethods.CALL_OWNER_DATABASE, call -> companionRoutes.dispatch(call));
     OpenNode next = new OpenNode(definition, node, transport.getBinding());
     runtime = next;
     if (holdsCalls) {
@@ -417,7 +423,13 @@ public final class SourceHost implements AutoCloseable {
     companionResources = resources;
     Transport transport = host.bindTransport(definition.getVersion(), 0);
     resources.register(transport::close);
-    resources.register(companion.start(definition, transport));
+    Routes routes = createCompanionRoutes();
+    resources.register(companion.start(definition, transport, routes));
+    companionRoutes = routes;
+  }
+
+  private static Routes createCompanionRoutes() {
+    return new Routes().setFallback(call -> call.respond(OwnerCall.encodeRefusal()));
   }
 
   private void closeCompanion() throws IOException {

@@ -72,7 +72,7 @@ final class ControlConnection implements AutoCloseable {
     }
   }
 
-  private static void close(@Nullable Connection target) {
+  static void close(@Nullable Connection target) {
     try {
       if (target != null) {
         target.close();

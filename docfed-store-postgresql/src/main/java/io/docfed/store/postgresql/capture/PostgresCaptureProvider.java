@@ -16,6 +16,7 @@ public final class PostgresCaptureProvider implements CaptureProvider {
 
   @Override
   public OwnerDatabase createDatabase(Schema schema, Source source) {
-    return new PostgresOwnerDatabase(new MappedDatabase(schema, source));
+    return new PostgresOwnerDatabase(
+        new MappedDatabase(schema, source), source.hasPreparedWrites());
   }
 }

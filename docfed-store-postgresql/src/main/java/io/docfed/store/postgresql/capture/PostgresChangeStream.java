@@ -100,6 +100,11 @@ final class PostgresChangeStream implements ChangeStream {
   }
 
   @Override
+  public void wakeUp() {
+    reader.wakeUp();
+  }
+
+  @Override
   public void emitBarrier(String token) {
     Sql statement =
         Sql.of(

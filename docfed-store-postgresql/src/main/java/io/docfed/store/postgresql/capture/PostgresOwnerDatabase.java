@@ -2,12 +2,14 @@ package io.docfed.store.postgresql.capture;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.OwnerDatabase;
+import io.docfed.source.capture.OwnerWriter;
 import io.docfed.store.postgresql.MappedDatabase;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,8 +25,10 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
   private final MappedDatabase database;
   private final ReplicationSlots slots;
   private final Publication publication;
+  private final boolean allowsAmendments;
 
-  PostgresOwnerDatabase(MappedDatabase database) {
+  PostgresOwnerDatabase(MappedDatabase database, boolean allowsAmendments) {
+    this.allowsAmendments = allowsAmendments;
     this.database = database;
     String name = formatObjectName(database.getSource().name());
     slots = new ReplicationSlots(name);
@@ -45,7 +49,11 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
   @Override
   public List<String> checkPrerequisites(boolean scansValues) {
     try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
-      List<CapturedTable> tables = control.call(this::bindCheckedTables);
+      List<CapturedTable> tables =
+          control.call(
+              connection ->
+                  new Prerequisites(database, connection, slots, publication)
+                      .bindCheckedTables(allowsAmendments));
       List<String> warnings = new ArrayList<>(control.call(slots::describeIdleSlots));
       if (scansValues) {
         warnings.addAll(listInvalidRows(new TableScan(control, tables)));
@@ -72,8 +80,9 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
     return descriptions;
   }
 
+  /** Capture continues if only amendments lack something. */
   private List<CapturedTable> bindCheckedTables(Connection connection) throws SQLException {
-    return new Prerequisites(database, connection, slots, publication).bindCheckedTables();
+    return new Prerequisites(database, connection, slots, publication).bindCheckedTables(false);
   }
 
   @Override
@@ -145,7 +154,25 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
   }
 
   @Override
+  public OwnerWriter openWriter() {
+    return new PostgresOwnerWriter(database, publication.name());
+  }
+
+  /** Only the commit log knows whether they must commit. */
+  private void checkNothingPrepared() {
+    try (PostgresOwnerWriter writer = new PostgresOwnerWriter(database, publication.name())) {
+      List<String> names = Lists.transform(writer.listPreparedNames(), writer::quoteName);
+      if (!names.isEmpty()) {
+        throw database.createError(
+            "amendments are still prepared in its database. Start the source's nodes, which end them, or else end each with COMMIT PREPARED or ROLLBACK PREPARED: "
+                + String.join(", ", names));
+      }
+    }
+  }
+
+  @Override
   public List<String> releaseResources() {
+    checkNothingPrepared();
     try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
       return control.call(
           connection -> {

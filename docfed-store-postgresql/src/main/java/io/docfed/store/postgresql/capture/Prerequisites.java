@@ -72,6 +72,19 @@ final class Prerequisites {
           format('the replica identity of %s includes the virtual column %I, so that its updates would fail once it is published', name, attname))
         ) checks(has_failed, problem) WHERE has_failed""";
 
+  private static final String WRITE_QUERY =
+      """
+      SELECT problem FROM (SELECT {} AS id) t, LATERAL (VALUES
+        (current_setting('max_prepared_transactions') = '0',
+          'amendments need prepared transactions: ALTER SYSTEM SET max_prepared_transactions = 100; and restart the server'),
+        (NOT current_setting('track_counts')::boolean,
+          'amendments could not see what triggers write: ALTER SYSTEM SET track_counts = on; SELECT pg_reload_conf();'),
+        (current_setting('default_transaction_read_only')::boolean AND NOT pg_is_in_recovery(),
+          format('amendments cannot write: ALTER ROLE %I SET default_transaction_read_only = off;', current_user)),
+        (NOT (has_table_privilege(id, 'INSERT') AND has_table_privilege(id, 'UPDATE') AND has_table_privilege(id, 'DELETE')),
+          format('amendments may not write %1$s: GRANT INSERT, UPDATE, DELETE ON %1$s TO %2$I;', id, current_user))
+      ) checks(has_failed, problem) WHERE has_failed""";
+
   private final MappedDatabase database;
   private final Connection connection;
   private final ReplicationSlots slots;
@@ -89,12 +102,17 @@ final class Prerequisites {
   }
 
   /** Changes nothing. Throws SOURCE_ERROR with one line for each problem. */
-  List<CapturedTable> bindCheckedTables() throws SQLException {
+  List<CapturedTable> bindCheckedTables(boolean checksWrites) throws SQLException {
     List<String> problems = new ArrayList<>(listServerProblems());
     List<CapturedTable> tables = new ArrayList<>();
     for (MappedTable mapped : database.bindTables(connection)) {
       tables.add(CapturedTable.bind(connection, mapped));
       problems.addAll(listTableProblems(mapped, tables.getLast()));
+      if (checksWrites) {
+        problems.addAll(
+            Sql.of(WRITE_QUERY, Sql.bind(mapped.getSqlName(), "regclass"))
+                .queryStrings(connection));
+      }
     }
     String statements = publication.formatMissingStatements(connection, tables);
     if (!statements.isEmpty() && !publication.isCreatable(connection, tables)) {

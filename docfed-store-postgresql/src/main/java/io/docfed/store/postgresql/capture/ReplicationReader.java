@@ -30,6 +30,9 @@ final class ReplicationReader implements AutoCloseable {
   private static final int STATUS_INTERVAL_MILLIS = 1000;
   private static final ByteBuffer END_OF_STREAM = ByteBuffer.allocate(0);
 
+  /** No message of pgoutput is so short. */
+  private static final ByteBuffer WAKE_UP = ByteBuffer.allocate(1);
+
   /**
    * A missing WAL segment or publication, and an unreadable WAL record. No retry gets past them.
    */
@@ -153,10 +156,15 @@ final class ReplicationReader implements AutoCloseable {
       throw Objects.requireNonNullElseGet(
           failure, () -> database.createUnreachable("the replication reader has stopped"));
     }
-    if (message != null) {
-      freeBytes.release(getCost(message));
+    if (message == null || message.capacity() == WAKE_UP.capacity()) {
+      return null;
     }
+    freeBytes.release(getCost(message));
     return message;
+  }
+
+  void wakeUp() {
+    messages.add(WAKE_UP);
   }
 
   /** The next status update carries the position. */

@@ -1,0 +1,230 @@
+package io.docfed.capture.amendment;
+
+import com.google.common.collect.Maps;
+import io.docfed.model.DocfedException;
+import io.docfed.model.change.RowSelection;
+import io.docfed.model.id.DocumentId;
+import io.docfed.source.capture.ContinuityException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One capture session's prepared attempts, and the callers that wait for its barriers. It does no
+ * I/O. Thread-safe, but only the session's thread reports barriers, events and commits.
+ *
+ * <p>An attempt is <i>released</i> to its mediator by the commit that passes a barrier after its
+ * prepare. Every checkpoint from that one on lists it, until its transaction's commit has been
+ * streamed, which is its <i>echo</i>, or until the log has aborted it.
+ */
+public final class AttemptRegistry {
+  /** The number of a barrier that has not been emitted yet. */
+  private static final long NEXT_BARRIER = Long.MAX_VALUE;
+
+  private enum Phase {
+    PREPARED,
+    RELEASED,
+    /** The log has committed it. */
+    COMMITTED,
+    /**
+     * The database no longer has the prepared transaction, so its echo precedes the next barrier.
+     */
+    FINISHED
+  }
+
+  private static final class Attempt {
+    final @Nullable RowSelection selection;
+    final long startNanos;
+    Phase phase = Phase.PREPARED;
+    long barrierNumber = NEXT_BARRIER;
+    boolean holdsBatch;
+
+    /** The selection is null for an attempt of an earlier session, which is already finished. */
+    Attempt(@Nullable RowSelection selection, long startNanos) {
+      this.selection = selection;
+      this.startNanos = startNanos;
+    }
+  }
+
+  /** A caller that waits until the log has passed a barrier. */
+  private static final class Waiter {
+    final CompletableFuture<Boolean> result = new CompletableFuture<>();
+    long barrierNumber = NEXT_BARRIER;
+  }
+
+  private final Map<String, Attempt> attemptsById = new LinkedHashMap<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final Runnable wakeUpSession;
+  private long receivedBarrierNumber;
+  private @Nullable DocfedException closedError;
+
+  /** The log has committed the attempts with finishedIds, whose echoes the session awaits. */
+  public AttemptRegistry(List<String> finishedIds, Runnable wakeUpSession) {
+    this.wakeUpSession = wakeUpSession;
+    for (String id : finishedIds) {
+      Attempt attempt = new Attempt(null, 0);
+      attempt.phase = Phase.FINISHED;
+      attemptsById.put(id, attempt);
+    }
+  }
+
+  /**
+   * Returns a future that completes once the log has passed a barrier that is emitted from now on.
+   */
+  synchronized CompletableFuture<Boolean> requestBarrier() {
+    if (closedError != null) {
+      return CompletableFuture.failedFuture(closedError);
+    }
+    Waiter waiter = new Waiter();
+    waiters.add(waiter);
+    wakeUpSession.run();
+    return waiter.result;
+  }
+
+  /**
+   * Returns a future that completes with the attempt's release, or at that time if it was
+   * withdrawn.
+   */
+  synchronized CompletableFuture<Boolean> addPrepared(
+      String attemptId, RowSelection selection, long nanos) {
+    attemptsById.put(attemptId, new Attempt(selection, nanos));
+    return requestBarrier();
+  }
+
+  synchronized boolean isReleased(String attemptId) {
+    Attempt attempt = attemptsById.get(attemptId);
+    return attempt != null && attempt.phase != Phase.PREPARED;
+  }
+
+  /** Returns true, and forgets the attempt, if it is prepared and was never released. */
+  synchronized boolean tryWithdraw(String attemptId) {
+    return !isReleased(attemptId) && attemptsById.remove(attemptId) != null;
+  }
+
+  /** Records the log's decision, which must precede the end of the prepared transaction. */
+  synchronized void recordDecision(String attemptId, boolean isCommitted) {
+    Attempt attempt = attemptsById.get(attemptId);
+    if (attempt != null && !isCommitted) {
+      attemptsById.remove(attemptId);
+      wakeUpSession.run();
+    } else if (attempt != null && attempt.phase != Phase.FINISHED) {
+      attempt.phase = Phase.COMMITTED;
+    }
+  }
+
+  synchronized void recordFinished(String attemptId) {
+    Attempt attempt = attemptsById.get(attemptId);
+    if (attempt != null && attempt.phase == Phase.COMMITTED) {
+      attempt.phase = Phase.FINISHED;
+      attempt.barrierNumber = NEXT_BARRIER;
+    }
+  }
+
+  /** Returns the attempts that were prepared up to that time, and may still be. */
+  synchronized List<String> listUnfinished(long maxStartNanos) {
+    return List.copyOf(
+        Maps.filterValues(
+                attemptsById,
+                attempt ->
+                    attempt.phase != Phase.FINISHED && attempt.startNanos - maxStartNanos <= 0)
+            .keySet());
+  }
+
+  public synchronized boolean needsBarrier() {
+    return waiters.stream().anyMatch(waiter -> waiter.barrierNumber == NEXT_BARRIER);
+  }
+
+  /** Precedes the barrier's emission. */
+  public synchronized void beginBarrier(long number) {
+    waiters.forEach(waiter -> waiter.barrierNumber = Math.min(waiter.barrierNumber, number));
+    attemptsById
+        .values()
+        .forEach(attempt -> attempt.barrierNumber = Math.min(attempt.barrierNumber, number));
+  }
+
+  /** Throws if the database lacks an amendment that the mirror has. */
+  public synchronized void receiveBarrier(long number) {
+    receivedBarrierNumber = number;
+    attemptsById.forEach(
+        (id, attempt) -> {
+          if (attempt.phase == Phase.FINISHED && attempt.barrierNumber <= number) {
+            throw new ContinuityException(
+                "its database has lost the prepared transaction of a committed amendment (attempt %s), as after ROLLBACK PREPARED or a failover"
+                    .formatted(id));
+          }
+        });
+  }
+
+  /**
+   * Returns whether the log may still commit the attempt, so that its echo must wait for a
+   * decision.
+   */
+  public synchronized boolean isUndecided(String attemptId) {
+    Attempt attempt = attemptsById.get(attemptId);
+    return attempt != null && (attempt.phase == Phase.PREPARED || attempt.phase == Phase.RELEASED);
+  }
+
+  public synchronized void receiveEcho(String attemptId) {
+    attemptsById.remove(attemptId);
+  }
+
+  /**
+   * Records that the batch has a row of the document. An event can only concern a row that no
+   * attempt has locked, which matters to one that relies on the absence of further rows. A read
+   * returns the values from before the attempt, which would overwrite it.
+   */
+  public synchronized void recordBatchRow(@Nullable DocumentId id, boolean isRead) {
+    for (Attempt attempt : attemptsById.values()) {
+      RowSelection selection = attempt.selection;
+      attempt.holdsBatch |=
+          attempt.phase != Phase.PREPARED
+              && selection != null
+              && selection.id().equals(id)
+              && (isRead || selection.isWholeDocument());
+    }
+  }
+
+  /** Returns whether the batch must not commit before an attempt's echo or abort. */
+  public synchronized boolean holdsBatch() {
+    return attemptsById.values().stream().anyMatch(attempt -> attempt.holdsBatch);
+  }
+
+  /** Returns whether a caller waits only for the batch's commit. */
+  public synchronized boolean isCommitAwaited() {
+    return waiters.stream().anyMatch(waiter -> waiter.barrierNumber <= receivedBarrierNumber);
+  }
+
+  /** Returns the attempts that the batch's checkpoint must list. */
+  public synchronized List<String> listForCheckpoint() {
+    return List.copyOf(
+        Maps.filterValues(
+                attemptsById,
+                attempt ->
+                    attempt.phase != Phase.PREPARED
+                        || attempt.barrierNumber <= receivedBarrierNumber)
+            .keySet());
+  }
+
+  /** Follows the commit of a batch, since which no barrier has been received. */
+  public synchronized void recordCommit() {
+    for (Attempt attempt : attemptsById.values()) {
+      if (attempt.phase == Phase.PREPARED && attempt.barrierNumber <= receivedBarrierNumber) {
+        attempt.phase = Phase.RELEASED;
+      }
+    }
+    waiters.stream()
+        .filter(waiter -> waiter.barrierNumber <= receivedBarrierNumber)
+        .forEach(waiter -> waiter.result.complete(true));
+    waiters.removeIf(waiter -> waiter.result.isDone());
+  }
+
+  /** Fails all present and future waiters. */
+  public synchronized void close(DocfedException error) {
+    closedError = error;
+    waiters.forEach(waiter -> waiter.result.completeExceptionally(error));
+    waiters.clear();
+  }
+}

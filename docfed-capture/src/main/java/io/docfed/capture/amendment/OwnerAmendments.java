@@ -1,0 +1,305 @@
+package io.docfed.capture.amendment;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.capture.CaptureEnvironment;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowKey;
+import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
+import io.docfed.model.value.Row;
+import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.wire.OwnerCall;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in the amendments of its live source. It starts no thread. Thread-safe. */
+public final class OwnerAmendments implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnerAmendments.class);
+
+  /** Locks that no prepare has followed by then are released. */
+  private static final Duration LOCK_EXPIRY = Duration.ofSeconds(2);
+
+  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
+
+  private record OpenAttempt(LockedDocument document, long startNanos) {}
+
+  /** A prepared attempt. Its future completes when {@link #endPrepare} may be called. */
+  public record PendingRelease(
+      String attemptId,
+      CompletableFuture<Boolean> barrier,
+      AttemptRegistry registry,
+      Supplier<OwnerCall.StoredChanges> verification) {}
+
+  private final CaptureEnvironment environment;
+  private final Map<String, OpenAttempt> openAttempts = new ConcurrentHashMap<>();
+  private @Nullable OwnerWriter writer;
+  private volatile @Nullable AttemptResolver resolver;
+
+  /** That of the last session that has streamed to an available mirror. */
+  private volatile @Nullable AttemptRegistry registry;
+
+  private volatile boolean isStreaming;
+
+  public OwnerAmendments(CaptureEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /** A source without amendments never opens it. */
+  private synchronized OwnerWriter getWriter() {
+    if (writer == null) {
+      writer = environment.database().openWriter();
+    }
+    return writer;
+  }
+
+  /** Returns the resolver for the cluster id of the log's checkpoint, which never changes. */
+  @CanIgnoreReturnValue
+  public synchronized AttemptResolver bindCluster(long clusterId) {
+    if (resolver == null) {
+      resolver = new AttemptResolver(environment, this::getWriter, clusterId);
+    }
+    return resolver;
+  }
+
+  /** Accepts calls, until {@link #endSession}. */
+  public void beginSession(AttemptRegistry sessionRegistry) {
+    registry = sessionRegistry;
+    isStreaming = true;
+  }
+
+  public void endSession(AttemptRegistry sessionRegistry) {
+    isStreaming = false;
+    sessionRegistry.close(createUnreachable("capture of its database was interrupted"));
+  }
+
+  /** Returns the encoded response. */
+  public byte[] serveCall(OwnerCall<?> call) {
+    if (call instanceof OwnerCall.Finish(String attemptId, boolean isCommitted)) {
+      return finishAttempt(attemptId, isCommitted)
+          ? OwnerCall.encodeResponse(new byte[0])
+          : OwnerCall.encodeRefusal();
+    }
+    if (!isStreaming) {
+      return OwnerCall.encodeRefusal();
+    }
+    if (!(call instanceof OwnerCall.PassBarrier) && !environment.source().hasPreparedWrites()) {
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST, "source " + environment.source() + " lacks amendments: true");
+    }
+    return OwnerCall.encodeResponse(runCall(call));
+  }
+
+  private byte[] runCall(OwnerCall<?> call) {
+    ByteWriter output = new ByteWriter();
+    switch (call) {
+      case OwnerCall.PassBarrier _ -> awaitBarrier(requireNonNull(registry).requestBarrier());
+      case OwnerCall.LockRows lock -> {
+        return OwnerCall.LockRows.encodeResult(lockRows(lock));
+      }
+      case OwnerCall.Prepare prepare -> endPrepare(beginPrepare(prepare)).write(output);
+      case OwnerCall.CheckChanges(List<DocumentChange> changes) -> checkChanges(changes);
+      case OwnerCall.ListAffectedData query ->
+          Codecs.writeList(output, listAffectedData(query), UnmappedData::write);
+      case OwnerCall.ListWriteRules _ ->
+          Codecs.writeList(output, getWriter().listWriteRules(), WriteRule::write);
+      case OwnerCall.Finish _ -> throw new IllegalArgumentException("Finish needs no session");
+    }
+    return output.toByteArray();
+  }
+
+  public boolean isStreaming() {
+    return isStreaming;
+  }
+
+  private LockedDocument beginTransaction(DocumentId id) {
+    return new LockedDocument(environment, id, getWriter().beginTransaction(id));
+  }
+
+  /** Replaces the attempt's earlier locks, if it has any. */
+  public SortedMap<RowKey, Row> lockRows(OwnerCall.LockRows call) {
+    Optional.ofNullable(openAttempts.remove(call.attemptId()))
+        .ifPresent(open -> open.document().close());
+    LockedDocument document = beginTransaction(call.selection().id());
+    try {
+      SortedMap<RowKey, Row> rows = document.lockRows(call.selection());
+      openAttempts.put(
+          call.attemptId(), new OpenAttempt(document, environment.clock().getAsLong()));
+      return rows;
+    } catch (RuntimeException e) {
+      document.close();
+      throw e;
+    }
+  }
+
+  public PendingRelease beginPrepare(OwnerCall.Prepare call) {
+    AttemptRegistry session = requireNonNull(registry);
+    AttemptResolver names = requireNonNull(resolver);
+    String attemptId = call.attemptId();
+    OpenAttempt open = openAttempts.remove(attemptId);
+    if (open == null && call.needsEarlierLocks()) {
+      throw new DocfedException(
+          ErrorCode.OVERLOADED,
+          "the amendment's locks at source " + environment.source() + " have expired");
+    }
+    List<DocumentChange> stored;
+    LockedDocument document =
+        open == null ? beginTransaction(call.changes().getFirst().id()) : open.document();
+    try (document) {
+      stored = call.changes().stream().map(document::writeChange).toList();
+      document.prepare(names.formatName(attemptId));
+    }
+    return new PendingRelease(
+        attemptId,
+        session.addPrepared(attemptId, document.getSelection(), environment.clock().getAsLong()),
+        session,
+        () -> document.verifyMirror(stored));
+  }
+
+  /** Waits for the release. Only after its result may the mediator commit the attempt. */
+  public OwnerCall.StoredChanges endPrepare(PendingRelease pending) {
+    try {
+      awaitBarrier(pending.barrier());
+      if (!pending.registry().isReleased(pending.attemptId())) {
+        throw createUnreachable("the amendment's prepared transaction has been aborted");
+      }
+      return pending.verification().get();
+    } catch (DocfedException e) {
+      runOrLog(() -> resolveAttempt(pending.attemptId(), pending.registry()));
+      throw e;
+    }
+  }
+
+  private void awaitBarrier(CompletableFuture<Boolean> barrier) {
+    try {
+      var _ = Deadline.after(BARRIER_TIMEOUT).await(barrier);
+    } catch (DocfedException e) {
+      throw e.getCode() == ErrorCode.TIMEOUT
+          ? createUnreachable(
+              "its mirror has not caught up with its database within %d s"
+                  .formatted(BARRIER_TIMEOUT.toSeconds()))
+          : e;
+    }
+  }
+
+  /** Returns false if the attempt is not this node's. */
+  public boolean finishAttempt(String attemptId, boolean isCommitted) {
+    OpenAttempt open = openAttempts.remove(attemptId);
+    AttemptRegistry session = registry;
+    if (open != null) {
+      open.document().close();
+      return true;
+    }
+    if (session == null || !session.isUndecided(attemptId)) {
+      return isStreaming;
+    }
+    if (isCommitted) {
+      requireNonNull(resolver).finishAttempt(attemptId, true, session);
+    } else {
+      resolveAttempt(attemptId, session);
+    }
+    return true;
+  }
+
+  private void resolveAttempt(String attemptId, AttemptRegistry session) {
+    AttemptResolver bound = requireNonNull(resolver);
+    bound.finishAttempt(
+        attemptId, !session.tryWithdraw(attemptId) && bound.decideOutcome(attemptId), session);
+  }
+
+  /**
+   * The amendment will compute its changes from the locked rows, so outdated ones prove nothing.
+   */
+  private void checkChanges(List<DocumentChange> changes) {
+    try (LockedDocument document = beginTransaction(changes.getFirst().id())) {
+      for (DocumentChange change : changes) {
+        var _ = document.writeChange(change);
+      }
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.VERSION_CONFLICT) {
+        throw e;
+      }
+    }
+  }
+
+  private List<UnmappedData> listAffectedData(OwnerCall.ListAffectedData call) {
+    OpenAttempt open = openAttempts.get(call.attemptId());
+    if (open != null) {
+      return open.document().listAffectedData(call.change());
+    }
+    try (LockedDocument document = beginTransaction(call.change().id())) {
+      return document.listAffectedData(call.change());
+    }
+  }
+
+  /** Ends the attempts whose mediators have not. Call it about once a second, in every state. */
+  public void expireAttempts() {
+    expireAttempts(LOCK_EXPIRY, AttemptResolver.DECISION_TIMEOUT);
+    AttemptResolver bound = resolver;
+    if (bound != null) {
+      runOrLog(() -> bound.resolveAbandonedAttempts(registry));
+    }
+  }
+
+  private void expireAttempts(Duration lockExpiry, Duration decisionTimeout) {
+    long nanos = environment.clock().getAsLong();
+    openAttempts.forEach(
+        (attemptId, open) -> {
+          if (nanos - open.startNanos() >= lockExpiry.toNanos()
+              && openAttempts.remove(attemptId, open)) {
+            open.document().close();
+          }
+        });
+    AttemptRegistry session = registry;
+    if (session != null) {
+      runOrLog(
+          () ->
+              session
+                  .listUnfinished(nanos - decisionTimeout.toNanos())
+                  .forEach(attemptId -> resolveAttempt(attemptId, session)));
+    }
+  }
+
+  private void runOrLog(Runnable action) {
+    try {
+      action.run();
+    } catch (DocfedException e) {
+      LOG.debug(
+          "Cannot end the prepared transactions of {} yet: {}",
+          environment.source(),
+          e.getMessage());
+    }
+  }
+
+  private DocfedException createUnreachable(String reason) {
+    return DocfedException.createSourceUnreachable(List.of(environment.source().name()), reason);
+  }
+
+  /** Leaves no lock in the database, if the log can still decide. */
+  @Override
+  public void close() {
+    isStreaming = false;
+    expireAttempts(Duration.ZERO, Duration.ZERO);
+    synchronized (this) {
+      if (writer != null) {
+        writer.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.docfed.mediator.amendment;
+
+import io.docfed.commitlog.AmendmentBatch;
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.RowSelection;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Schema;
+import io.docfed.source.wire.OwnerCall;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The rows that the amendments of one batch change in live sources. */
+final class LiveChanges {
+  /** They are written in one statement each, and commit in one log entry. */
+  private static final long MAX_MEMBER_BYTES = 2 << 20;
+
+  /** The database has stored other values than a later amendment of the batch was computed from. */
+  static final class BatchMismatchException extends DocfedException {
+    private static final long serialVersionUID = 1;
+
+    BatchMismatchException() {
+      super(
+          ErrorCode.OVERLOADED,
+          "an amendment whose values a trigger changes must be alone in its batch");
+    }
+  }
+
+  /** One amendment's rows. */
+  static final class Member implements ChangeRouter.Sink {
+    private final Map<Source, List<RowChange>> rowsBySource = new LinkedHashMap<>();
+    private final ByteWriter encoded = new ByteWriter();
+
+    @Override
+    public void accept(Source source, RowChange change) {
+      List<RowChange> rows = rowsBySource.computeIfAbsent(source, _ -> new ArrayList<>());
+      rows.add(change);
+      change.write(encoded);
+      if (rows.size() > RowSelection.MAX_ROW_COUNT || encoded.size() > MAX_MEMBER_BYTES) {
+        throw RowSelection.createLimitError();
+      }
+    }
+
+    long getByteCount() {
+      return encoded.size();
+    }
+  }
+
+  private final Federation federation;
+  private final List<Map<Source, List<RowChange>>> changesByMember = new ArrayList<>();
+
+  /** For each member, how many of its managed parts have a header row. Those come first. */
+  private final List<Integer> headerPartCounts = new ArrayList<>();
+
+  LiveChanges(Federation federation) {
+    this.federation = federation;
+  }
+
+  void addMember(Member member, int headerPartCount) {
+    changesByMember.add(member.rowsBySource);
+    headerPartCounts.add(headerPartCount);
+  }
+
+  /**
+   * Prepares the changes, and returns the members with further parts that have the stored values.
+   */
+  List<AmendmentBatch.Member> prepare(
+      LiveAttempt attempt, List<AmendmentBatch.Member> members, List<Source> barrierSources) {
+    Map<Source, OwnerCall.StoredChanges> results = attempt.prepare(changesByMember, barrierSources);
+    if (members.size() > 1
+        && results.values().stream().anyMatch(OwnerCall.StoredChanges::hasOtherValues)) {
+      throw new BatchMismatchException();
+    }
+    List<AmendmentBatch.Member> completed = new ArrayList<>();
+    for (AmendmentBatch.Member member : members) {
+      int index = completed.size();
+      List<ChangePart> parts = new ArrayList<>(member.parts());
+      int headerPartCount = headerPartCounts.get(index);
+      for (Map.Entry<Source, OwnerCall.StoredChanges> result : results.entrySet()) {
+        Source source = result.getKey();
+        DocumentChange change = result.getValue().changes().get(index);
+        if (!change.rows().isEmpty()) {
+          boolean hasHeader = change.rows().getFirst().fragmentIndex() == Schema.HEADER_INDEX;
+          parts.add(
+              hasHeader && federation.getRootGroup().sources().contains(source)
+                  ? 0
+                  : headerPartCount,
+              ChangePart.encode(
+                  new ShardChange(federation.getShard(source, change.id()).getName(), change)));
+          headerPartCount += hasHeader ? 1 : 0;
+        }
+      }
+      completed.add(new AmendmentBatch.Member(member.info(), member.epoch(), parts));
+    }
+    return completed;
+  }
+}

@@ -1,0 +1,72 @@
+package io.docfed.source.capture;
+
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.RowKey;
+import io.docfed.model.change.RowSelection;
+import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.WriteRule;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.value.Row;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * Writes amendments to an {@link OwnerDatabase} in prepared transactions. Thread-safe. Methods fail
+ * as there, with INVALID_REQUEST if a table refuses the data, and with OVERLOADED if they would
+ * have to wait for a lock.
+ */
+public interface OwnerWriter extends AutoCloseable {
+  /** Begins a transaction, once no other one of the document is open or prepared. */
+  Transaction beginTransaction(DocumentId id);
+
+  /** Returns the names of the source's prepared transactions, of all clusters. */
+  List<String> listPreparedNames();
+
+  /** Commits or rolls back a prepared transaction, unless the database has none with the name. */
+  void finishPrepared(String name, boolean commits);
+
+  List<WriteRule> listWriteRules();
+
+  /** Discards the idle connections and all knowledge of the tables, as after a failover or DDL. */
+  void reset();
+
+  @Override
+  void close();
+
+  /** For one thread at a time. The database rolls it back if it stays idle for a few seconds. */
+  interface Transaction extends AutoCloseable {
+    /**
+     * Locks and returns the selected rows that exist within the source's views, as this transaction
+     * sees them, without {@code _version}. Throws SOURCE_ERROR for an invalid row.
+     */
+    SortedMap<RowKey, Row> lockRows(RowSelection selection);
+
+    /**
+     * Writes locked rows, and checks the deferred constraints. If triggers or cascades change other
+     * mapped rows, it undoes the writes and returns false.
+     */
+    boolean tryWriteRows(List<RowChange> changes);
+
+    /**
+     * Like {@link #tryWriteRows}, for a document that is locked whole. Throws INVALID_REQUEST
+     * unless the other changed rows belong to that document.
+     */
+    void writeRowsWithEffects(List<RowChange> changes);
+
+    /** Returns the unmapped data that the change would delete or update, and changes nothing. */
+    List<UnmappedData> listAffectedData(DocumentChange change);
+
+    /**
+     * Makes the transaction durable and keeps its locks. Its commit is streamed with a {@link
+     * ChangeEvent.Barrier} that has the name as its token. After a failure it may be prepared too.
+     *
+     * @param name at most 64 letters, digits and underscores
+     */
+    void prepare(String name);
+
+    /** Rolls the transaction back, unless it is prepared. */
+    @Override
+    void close();
+  }
+}

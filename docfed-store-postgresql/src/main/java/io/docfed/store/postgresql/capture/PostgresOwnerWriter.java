@@ -1,0 +1,232 @@
+package io.docfed.store.postgresql.capture;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.change.WriteRule;
+import io.docfed.model.id.DocumentId;
+import io.docfed.source.capture.OwnerWriter;
+import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.table.MappedTable;
+import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** The connections and the prepared transactions of one source's amendments. */
+final class PostgresOwnerWriter implements OwnerWriter {
+  private static final int MAX_OPEN_TRANSACTIONS = 16;
+  private static final int MAX_IDLE_CONNECTIONS = 8;
+  private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(1);
+  private static final String UNDEFINED_OBJECT = "42704";
+  private static final String FEATURE_NOT_SUPPORTED = "0A000";
+
+  /** A lock timeout, a deadlock, and the limit of max_prepared_transactions. */
+  private static final Set<String> BUSY_STATES = Set.of("55P03", "40P01", "53200");
+
+  private static final String WRITE_COUNT_QUERY =
+      "SELECT sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id))::bigint FROM unnest({}) id";
+
+  /**
+   * The mapped tables, and a query for the rows that the session has written to them and their
+   * partitions.
+   */
+  record Binding(List<MappedTable> tables, Sql writeCountQuery) {}
+
+  private final MappedDatabase database;
+  private final String namePrefix;
+  private final Semaphore permits = new Semaphore(MAX_OPEN_TRANSACTIONS, true);
+  private final Deque<Connection> idleConnections = new ArrayDeque<>();
+  private volatile @Nullable Binding binding;
+  private boolean isClosed;
+
+  /** The objectName is that of the source's publication. */
+  PostgresOwnerWriter(MappedDatabase database, String objectName) {
+    this.database = database;
+    namePrefix = objectName + ":";
+  }
+
+  MappedDatabase getDatabase() {
+    return database;
+  }
+
+  String quoteName(String name) {
+    return Sql.quoteLiteral(namePrefix + name);
+  }
+
+  /** The advisory lock outlasts a prepare, and covers the inserts that a row lock cannot see. */
+  @Override
+  public Transaction beginTransaction(DocumentId id) {
+    if (!Uninterruptibles.tryAcquireUninterruptibly(permits, PERMIT_TIMEOUT)) {
+      throw createOverloaded("it has %d open transactions".formatted(MAX_OPEN_TRANSACTIONS));
+    }
+    Connection connection = null;
+    try {
+      connection = takeConnection();
+      Binding tables = bindTables(connection);
+      long lockKey = Hashing.farmHashFingerprint64().hashString(namePrefix + id, UTF_8).asLong();
+      Sql.of("BEGIN; SELECT pg_advisory_xact_lock({})", Sql.bindLong(lockKey)).execute(connection);
+      return new PostgresTransaction(this, connection, tables, id);
+    } catch (SQLException e) {
+      endTransaction(connection, true);
+      throw translateError(e);
+    } catch (RuntimeException e) {
+      endTransaction(connection, true);
+      throw e;
+    }
+  }
+
+  void endTransaction(@Nullable Connection connection, boolean rollsBack) {
+    try {
+      if (connection != null) {
+        if (rollsBack) {
+          Sql.of("ROLLBACK").execute(connection);
+        }
+        returnConnection(connection);
+      }
+    } catch (SQLException _) {
+      ControlConnection.abort(connection);
+    } finally {
+      permits.release();
+    }
+  }
+
+  private Binding bindTables(Connection connection) throws SQLException {
+    Binding known = binding;
+    if (known == null) {
+      List<MappedTable> tables = database.bindTables(connection);
+      Set<String> tableIds = new TreeSet<>();
+      for (MappedTable table : tables) {
+        tableIds.addAll(
+            Sql.of("SELECT id::oid FROM {}", table.getCatalog().selectDescendants())
+                .queryStrings(connection));
+      }
+      known =
+          new Binding(
+              tables, Sql.of(WRITE_COUNT_QUERY, Sql.bindArray(List.copyOf(tableIds), "oid")));
+      binding = known;
+    }
+    return known;
+  }
+
+  @Override
+  public List<String> listPreparedNames() {
+    return call(
+        connection ->
+            Sql.of(
+                    "SELECT gid FROM pg_prepared_xacts WHERE database = current_database() AND starts_with(gid, {})",
+                    Sql.bind(namePrefix, "text"))
+                .queryRows(connection, row -> row.getString(1).substring(namePrefix.length())));
+  }
+
+  @Override
+  public void finishPrepared(String name, boolean commits) {
+    call(
+        connection -> {
+          try (Statement statement = connection.createStatement()) {
+            return statement.execute(
+                (commits ? "COMMIT" : "ROLLBACK") + " PREPARED " + quoteName(name));
+          } catch (SQLException e) {
+            if (UNDEFINED_OBJECT.equals(e.getSQLState())) {
+              return false;
+            }
+            throw e;
+          }
+        });
+  }
+
+  @Override
+  public List<WriteRule> listWriteRules() {
+    return call(connection -> database.listWriteRules(connection, bindTables(connection).tables()));
+  }
+
+  /** Needs no permit, because the open transactions may be waiting for the work. */
+  @CanIgnoreReturnValue
+  private <T> T call(ControlConnection.Work<T> work) {
+    Connection connection = null;
+    try {
+      connection = takeConnection();
+      T result = work.run(connection);
+      returnConnection(connection);
+      connection = null;
+      return result;
+    } catch (SQLException e) {
+      throw translateError(e);
+    } finally {
+      ControlConnection.abort(connection);
+    }
+  }
+
+  private Connection takeConnection() throws SQLException {
+    Connection idle;
+    synchronized (this) {
+      idle = idleConnections.pollFirst();
+    }
+    return idle == null ? database.connectForWrites() : idle;
+  }
+
+  private void returnConnection(Connection connection) throws SQLException {
+    synchronized (this) {
+      if (!isClosed && idleConnections.size() < MAX_IDLE_CONNECTIONS) {
+        idleConnections.addFirst(connection);
+        return;
+      }
+    }
+    connection.close();
+  }
+
+  DocfedException translateError(SQLException error) {
+    String state = String.valueOf(error.getSQLState());
+    DocfedException translated = database.translateWriteError(error);
+    if (translated.getCode() == ErrorCode.INVALID_REQUEST) {
+      return translated;
+    }
+    if (BUSY_STATES.contains(state)) {
+      return createOverloaded(
+          state.equals("53200")
+              ? "its database has reached max_prepared_transactions"
+              : "another transaction holds a lock on the document's rows or their table");
+    }
+    // The other connections and the tables may be affected too.
+    reset();
+    return state.equals(FEATURE_NOT_SUPPORTED)
+        ? new DocfedException(ErrorCode.INVALID_REQUEST, translated.getMessage())
+        : translated;
+  }
+
+  private DocfedException createOverloaded(String reason) {
+    return new DocfedException(
+        ErrorCode.OVERLOADED, "source %s: %s".formatted(database.getSource(), reason));
+  }
+
+  @Override
+  public void reset() {
+    binding = null;
+    List<Connection> closed;
+    synchronized (this) {
+      closed = List.copyOf(idleConnections);
+      idleConnections.clear();
+    }
+    closed.forEach(ControlConnection::close);
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+    }
+    reset();
+  }
+}

@@ -1,0 +1,143 @@
+package io.docfed.store.postgresql.capture;
+
+import com.google.common.collect.Iterables;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.RowKey;
+import io.docfed.model.change.RowSelection;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.value.Row;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.store.postgresql.table.MappedColumn;
+import io.docfed.store.postgresql.table.MappedTable;
+import io.docfed.store.postgresql.table.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The statements with which an amendment reads and writes one document's rows of one table. */
+record RowStatements(MappedTable table, DocumentId id) {
+  private Sql matchDocument() {
+    return table.matchIds("t", IdList.of(id));
+  }
+
+  private Sql matchKeys(List<Object> itemKeys) {
+    return table.isHeader()
+        ? matchDocument()
+        : Sql.and(matchDocument(), table.listKeyColumns().getLast().matchAny("t", itemKeys));
+  }
+
+  private List<Field> listFields() {
+    return table.getMapping().fields().stream().map(FieldMapping::getField).toList();
+  }
+
+  int getFragmentIndex() {
+    return table.getMapping().getFragment().index();
+  }
+
+  /** Returns the selected rows of the source's view, and locks them in key order. */
+  List<Row> lockRows(Connection connection, RowSelection selection) throws SQLException {
+    List<Object> itemKeys = selection.listItemKeys(getFragmentIndex());
+    if (itemKeys.isEmpty()
+        && !(table.isHeader()
+            ? selection.contains(RowKey.ofHeader(id))
+            : selection.isWholeDocument())) {
+      return List.of();
+    }
+    List<Field> fields = listFields();
+    return Sql.of(
+            "SELECT {} FROM {} t WHERE {} ORDER BY t.{} LIMIT {} FOR {}",
+            fields.isEmpty() ? "1" : table.selectFields("t", fields),
+            table.getSqlName(),
+            Sql.and(
+                selection.isWholeDocument() ? matchDocument() : matchKeys(itemKeys),
+                table.matchFilters("t", table.getMapping().view().selection())),
+            table.listKeyColumns().getLast().getSqlName(),
+            RowSelection.MAX_ROW_COUNT + 1,
+            // Only the stronger mode makes an insert wait that refers to the row.
+            selection.isWholeDocument() ? "UPDATE" : "NO KEY UPDATE")
+        .queryRows(connection, row -> table.readRow(fields, row, 1));
+  }
+
+  /** Returns a query for a name of each of the document's rows, and its partition and tuple. */
+  Sql selectTupleIds() {
+    return Sql.of(
+        "SELECT concat({}, '/', t.{}), t.tableoid::text, t.ctid::text FROM {} t WHERE {}",
+        getFragmentIndex(),
+        table.listKeyColumns().getLast().getSqlName(),
+        table.getSqlName(),
+        matchDocument());
+  }
+
+  /**
+   * Names only the columns that the change sets, so the others keep their values or take their
+   * defaults.
+   */
+  Sql formatWrite(RowChange change) {
+    Row after = change.after();
+    Sql condition = matchKeys(table.isHeader() ? List.of() : List.of(change.getKey()));
+    if (after == null) {
+      return Sql.of("DELETE FROM {} t WHERE {}", table.getSqlName(), condition);
+    }
+    if (change.before() == null) {
+      return formatInsert(after);
+    }
+    Map<String, Sql> valuesByName = new LinkedHashMap<>();
+    for (MappedColumn column : Iterables.skip(table.listColumns(), 1)) {
+      Field field = column.getMapping().getField();
+      if (change.setsField(field) && column.isGenerated()) {
+        throw column
+            .getMapping()
+            .createWriteError(after.get(field), "the database generates its column");
+      } else if (change.setsField(field)) {
+        valuesByName.put(
+            column.getSqlName(), bindValue(column, column.formatValue(after.get(field))));
+      }
+    }
+    checkConstants(after);
+    return Sql.of(
+        "UPDATE {} t SET {} WHERE {}",
+        table.getSqlName(),
+        Sql.join(
+            ", ",
+            valuesByName.entrySet().stream()
+                .map(entry -> Sql.of("{} = {}", entry.getKey(), entry.getValue()))
+                .toList()),
+        condition);
+  }
+
+  private void checkConstants(Row row) {
+    for (FieldMapping field : table.getMapping().fields()) {
+      Object value = row.get(field.getField());
+      if (field.isConstant() && !Objects.equals(value, field.getConstant())) {
+        throw field.createWriteError(value, "the field is constant there");
+      }
+    }
+  }
+
+  private Sql formatInsert(Row row) {
+    List<MappedColumn> columns = table.listColumns();
+    List<@Nullable String> literals = table.formatRow(id, row);
+    Map<String, Sql> valuesByName = new LinkedHashMap<>();
+    for (int index = 0; index < columns.size(); index++) {
+      if (!columns.get(index).isGenerated()) {
+        valuesByName.putIfAbsent(
+            columns.get(index).getSqlName(), bindValue(columns.get(index), literals.get(index)));
+      }
+    }
+    return Sql.of(
+        "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({})",
+        table.getSqlName(),
+        String.join(", ", valuesByName.keySet()),
+        Sql.join(", ", List.copyOf(valuesByName.values())));
+  }
+
+  private static Sql bindValue(MappedColumn column, @Nullable String literal) {
+    return literal == null ? Sql.of("NULL") : Sql.bind(literal, column.getColumnType());
+  }
+}
