@@ -48,18 +48,52 @@ class TutorialTest {
     }
   }
 
+  private String readSearch() {
+    return readBlocks("sh").get(1).replaceFirst("(?s)^[^\"]*\"(.*)\"\n$", "$1");
+  }
+
+  private void makeSourcesReadOnly() {
+    config
+        .path("sources")
+        .forEach(
+            source ->
+                ((ObjectNode) source).put("read_only", true).remove(List.of("mode", "amendments")));
+  }
+
   @Test
-  void searchesThreeDatabasesAndAppliesEdits() throws Exception {
-    assertThat(runCheck().requireSuccess().lines().filter(line -> line.contains("warning")))
-        .containsExactlyElementsOf(
-            readBlocks("text")
-                .getFirst()
-                .lines()
-                .filter(line -> line.contains("warning"))
-                .toList());
+  void searchesAndAmendsThreeLiveDatabases() throws Exception {
+    for (String statement : readBlocks("sql").getLast().lines().toList()) {
+      server.execute("postgres", statement);
+    }
+    server.close();
+    server.start();
+    assertThat(runCheck().requireSuccess())
+        .contains(readBlocks("text").getFirst().lines().limit(3).toList());
     runUp().requireSuccess();
-    String search = readBlocks("sh").getLast().replaceFirst("(?s)^[^\"]*\"(.*)\"\n$", "$1");
-    assertThat(cluster.createClient(0).sendQuery(search).getColumn("order_id"))
+    ApiClient client = cluster.createClient(0);
+    assertThat(client.sendQuery(readSearch()).getColumn("order_id"))
+        .containsExactly("2", "1000001", "1000003");
+
+    String writes = readBlocks("sh").get(2);
+    server.execute("billing", writes.replaceFirst("(?s)^[^\"]*\"([^\"]*)\".*", "$1"));
+    client
+        .sendPost("/v1/amendments", writes.replaceFirst("(?s).*-d '([^']*)'.*", "$1"))
+        .requireSuccess();
+    assertThat(client.sendQuery(readSearch()).getColumn("order_id"))
+        .containsExactly("1000001", "1000003");
+    client
+        .sendAmendment("orders", 1000001, Json.parse("{\"set\": {\"total\": 1}}"))
+        .requireError(400, "INVALID_REQUEST");
+  }
+
+  @Test
+  void searchesReadOnlyDatabasesAndAppliesEdits() throws Exception {
+    makeSourcesReadOnly();
+    assertThat(runCheck().requireSuccess().lines().filter(line -> line.contains("warning")))
+        .containsExactly(
+            "  warning: the filters on \"sales\" lack indexes that begin with (client), (day), (client, day)");
+    runUp().requireSuccess();
+    assertThat(cluster.createClient(0).sendQuery(readSearch()).getColumn("order_id"))
         .containsExactly("2", "1000001", "1000003");
     assertThat(
             cluster
@@ -96,6 +130,7 @@ class TutorialTest {
 
   @Test
   void reportsSharedIdsBeforeAndAtTheStart() throws Exception {
+    makeSourcesReadOnly();
     config.withObject("/sources/south/store/options/mapping/orders/identity").remove("offset");
     config
         .withObject("/sources/south/store/options/mapping/orders/fields/state/codes")
@@ -113,8 +148,7 @@ class TutorialTest {
   @Test
   void readOnlySourcesWithSharedIdsStayReadyAndNameThem() throws Exception {
     config.withObject("/sources/south/store/options/mapping/orders/identity").remove("offset");
-    List.of("north", "south")
-        .forEach(name -> config.withObject("/sources/" + name).put("read_only", true));
+    makeSourcesReadOnly();
     runUp().requireSuccess();
     Polling.waitUntil(
         "a node has found the shared id",

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.benchmark.customs.CodeLists;
-import io.docfed.benchmark.owner.OwnerDatabases;
 import io.docfed.benchmark.owner.OwnerSession;
 import io.docfed.benchmark.owner.OwnerTransaction;
 import io.docfed.benchmark.owner.OwnerTransactionGenerator;
@@ -165,15 +164,11 @@ final class OwnerTraffic implements AutoCloseable {
 
   private String findSource(OwnerTransaction transaction) {
     long id = transaction.dossierId();
-    return switch (transaction.column()) {
-      case DUTY, QUANTITY -> "tariff";
-      case DUE_DATE -> "treasury";
-      case FINDINGS -> "lab";
-      case PARTY_NAME ->
-          OwnerDatabases.formatPortSource(
-              movedPorts.getOrDefault(
-                  id, CodeLists.PORTS.get(workload.data().generatePortIndex(id))));
-    };
+    return transaction
+        .column()
+        .getSource(
+            movedPorts.getOrDefault(
+                id, CodeLists.PORTS.get(workload.data().generatePortIndex(id))));
   }
 
   /**

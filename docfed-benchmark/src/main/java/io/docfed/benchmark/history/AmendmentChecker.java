@@ -25,7 +25,8 @@ final class AmendmentChecker {
 
   private static final Set<String> OTHER_REFUSALS =
       Sets.union(
-          Set.of("SOURCE_UNREACHABLE", "COMMIT_LOG_UNAVAILABLE"), RefusalChecker.STATE_REFUSALS);
+          Set.of("SOURCE_UNREACHABLE", "SOURCE_STALE", "COMMIT_LOG_UNAVAILABLE"),
+          RefusalChecker.STATE_REFUSALS);
 
   private record Response(Event.Call call, Outcome outcome, boolean isPoll) {}
 

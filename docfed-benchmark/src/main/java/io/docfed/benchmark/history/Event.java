@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.StatusPoll.class),
   @JsonSubTypes.Type(Event.Read.class),
   @JsonSubTypes.Type(Event.DocumentHistory.class),
+  @JsonSubTypes.Type(Event.LedgerWrite.class),
+  @JsonSubTypes.Type(Event.LedgerRead.class),
+  @JsonSubTypes.Type(Event.DatabaseState.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.OutageList.class)
 })
@@ -116,6 +119,36 @@ public sealed interface Event {
    * @param amendmentIds newest first
    */
   record DocumentHistory(Call call, long id, List<String> amendmentIds, @Nullable String errorCode)
+      implements Event {}
+
+  /**
+   * An owner's transaction or an officer's amendment. The writer is a {@link Ledger}'s name, or
+   * {@link Ledger#OFFICER}.
+   */
+  record LedgerWrite(Call call, long id, String writer, long sequence, Status status)
+      implements Event {}
+
+  /** One {@link Ledger} of one dossier. */
+  record LedgerState(int rowCount, long ownerSequence, long balance, long officerSequence) {}
+
+  /**
+   * A search for all ledger dossiers.
+   *
+   * @param maxLagMicros how long before the call an owner's commit may be, and still be absent
+   * @param states by dossier and ledger
+   */
+  record LedgerRead(
+      Call call,
+      long snapshot,
+      long maxLagMicros,
+      Map<Long, Map<String, LedgerState>> states,
+      @Nullable String errorCode,
+      boolean isFinal)
+      implements Event {}
+
+  /** What the owners' databases hold after all writes, and their leftover prepared transactions. */
+  record DatabaseState(
+      long timeMicros, Map<Long, Map<String, LedgerState>> states, List<String> problems)
       implements Event {}
 
   /**

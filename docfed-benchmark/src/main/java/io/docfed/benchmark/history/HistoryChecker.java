@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -65,6 +66,7 @@ public final class HistoryChecker {
     RunningMaximum observed = new RunningMaximum();
     RunningMaximum submitted = new RunningMaximum();
     AmendmentChecker amendments = new AmendmentChecker(violations::add);
+    LedgerChecker ledgers = new LedgerChecker(violations::add);
     try (Stream<Event> events = history.get()) {
       events.forEachOrdered(
           event -> {
@@ -81,6 +83,9 @@ public final class HistoryChecker {
                 amendments.addPoll(poll);
                 observed.add(poll.call().end(), poll.outcome().snapshot());
               }
+              case Event.LedgerWrite write -> ledgers.addWrite(write);
+              case Event.DatabaseState state -> ledgers.addDatabaseState(state);
+              case Event.LedgerRead read -> observed.add(read.call().end(), read.snapshot());
               case Event.DocumentHistory _ -> {}
               case Event.Read read ->
                   read.pages().forEach(page -> observed.add(read.call().end(), page.snapshot()));
@@ -101,6 +106,8 @@ public final class HistoryChecker {
               reads.checkRead(read).ifPresent(violations::add);
             } else if (event instanceof Event.DocumentHistory read) {
               amendments.checkDocumentHistory(read);
+            } else if (event instanceof Event.LedgerRead read) {
+              ledgers.checkRead(read);
             }
           });
     }
@@ -111,6 +118,12 @@ public final class HistoryChecker {
   private static String getLabel(Event event) {
     return switch (event) {
       case Event.Import _ -> "import";
+      case Event.DatabaseState _ -> "database state";
+      case Event.LedgerWrite write ->
+          (write.writer().equals(Ledger.OFFICER) ? "ledger amendment " : "owner transaction ")
+              + write.status();
+      case Event.LedgerRead read ->
+          "ledger read " + Objects.requireNonNullElse(read.errorCode(), "complete");
       case Event.OutageList _ -> "outage list";
       case Event.DocumentHistory _ -> "document history";
       case Event.Fault fault -> "fault " + fault.kind();

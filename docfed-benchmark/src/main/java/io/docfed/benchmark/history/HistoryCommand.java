@@ -3,13 +3,16 @@ package io.docfed.benchmark.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.docfed.benchmark.driver.ClientTrust;
+import io.docfed.benchmark.owner.OwnerDatabases;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -70,6 +73,18 @@ public final class HistoryCommand implements Callable<Integer> {
                 + " No other may be reported as unavailable (default: any may).")
     @Nullable List<String> failingComponents;
 
+    @Option(
+        names = "--owner-url",
+        paramLabel = "URL",
+        description = "Also write as the owners. " + OwnerDatabases.URL_DESCRIPTION)
+    @Nullable String ownerUrl;
+
+    @Option(
+        names = "--max-staleness",
+        paramLabel = "SECONDS",
+        description = "That of the live sources (default: 5).")
+    int maxStalenessSeconds = 5;
+
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Default: 60.")
     int durationSeconds = 60;
 
@@ -110,8 +125,21 @@ public final class HistoryCommand implements Callable<Integer> {
         new Workload.Target(
             options.mediators, jdbcUrls, Files.readString(options.tokenFile).strip());
     RequestGenerator generator = new RequestGenerator(options.seed, options.portCount);
+    OwnerDatabases databases =
+        options.ownerUrl == null
+            ? null
+            : OwnerDatabases.fromUrlTemplate(options.ownerUrl, options.portCount);
     try (HistoryFile history = new HistoryFile(historyPath);
-        Workload workload = new Workload(target, generator, history)) {
+        Workload workload = new Workload(target, generator, history);
+        OwnerWorkload owners =
+            databases == null
+                ? null
+                : new OwnerWorkload(
+                    target,
+                    databases,
+                    generator,
+                    history,
+                    Duration.ofSeconds(options.maxStalenessSeconds))) {
       if (options.failingComponents != null) {
         history.append(
             new Event.OutageList(
@@ -121,12 +149,30 @@ public final class HistoryCommand implements Callable<Integer> {
                     .toList()));
       }
       workload.createInitialDocuments();
+      if (owners != null) {
+        owners.createInitialDocuments();
+      }
       System.err.printf(
           "Recording for %d s with seed %d.%n", options.durationSeconds, options.seed);
       long end = history.getTimeMicros() + options.durationSeconds * 1_000_000L;
-      workload.runClients(options.seed, options.rate, () -> history.getTimeMicros() < end);
+      BooleanSupplier isRunning = () -> history.getTimeMicros() < end;
+      Workload.invokeAll(
+          List.of(
+              () -> {
+                workload.runClients(options.seed, options.rate, isRunning);
+                return true;
+              },
+              () -> {
+                if (owners != null) {
+                  owners.runClients(isRunning);
+                }
+                return true;
+              }));
       System.err.println("Reading the final state.");
       workload.recordFinalState();
+      if (owners != null) {
+        owners.recordFinalState();
+      }
     }
   }
 }

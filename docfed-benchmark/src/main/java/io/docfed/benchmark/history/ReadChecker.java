@@ -22,6 +22,7 @@ final class ReadChecker {
       Set.of(
           RecordingClient.NO_RESPONSE,
           "SOURCE_UNREACHABLE",
+          "SOURCE_STALE",
           "COMMIT_LOG_UNAVAILABLE",
           "AUDIT_LOG_UNAVAILABLE",
           "OVERLOADED",

@@ -36,7 +36,7 @@ final class RecordingClient implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(6);
 
   /** A response; the status is 0 if there was none. */
-  private record Response(int status, JsonNode body) {
+  record Response(int status, JsonNode body) {
     @Nullable String getErrorCode() {
       if (status == 0) {
         return NO_RESPONSE;
@@ -221,8 +221,7 @@ final class RecordingClient implements AutoCloseable {
     return new Call(start, history.getTimeMicros(), mediator.getAuthority());
   }
 
-  private Response send(URI mediator, String path, @Nullable JsonNode body)
-      throws InterruptedException {
+  Response send(URI mediator, String path, @Nullable JsonNode body) throws InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(mediator.resolve(path)).header("Authorization", "Bearer " + token);
     if (body != null) {

@@ -1,6 +1,8 @@
 package io.docfed.benchmark.history;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.random.RandomGenerator;
@@ -40,6 +42,28 @@ public final class RequestGenerator {
   public List<ObjectNode> createInitialDocuments() {
     Random random = new Random(seed + 1);
     return ids.stream().map(id -> createDocument(id, random)).toList();
+  }
+
+  /** Returns further dossiers for {@link OwnerWorkload}, under a carrier of their own. */
+  List<ObjectNode> createLedgerDocuments(int count) {
+    Random random = new Random(seed + 2);
+    List<ObjectNode> documents = new ArrayList<>();
+    while (documents.size() < count) {
+      ObjectNode document =
+          createDocument(random.nextLong(1L << 40, Long.MAX_VALUE), random)
+              .put("carrier", "L" + seed);
+      for (Ledger ledger : Ledger.values()) {
+        ArrayNode items = document.putArray(ledger.part.field);
+        for (int key = 1; key <= ledger.rowCount; key++) {
+          items.add(
+              createItem(ledger.part, key, random)
+                  .put(ledger.ownerField, "0:0")
+                  .put(ledger.officerField, "0"));
+        }
+      }
+      documents.add(document);
+    }
+    return documents;
   }
 
   List<Long> getIds() {

@@ -40,7 +40,11 @@ public final class Workload implements AutoCloseable {
    *
    * @param jdbcUrls addresses for the PostgreSQL protocol, possibly none
    */
-  public record Target(List<URI> mediators, List<String> jdbcUrls, String token) {}
+  public record Target(List<URI> mediators, List<String> jdbcUrls, String token) {
+    URI drawMediator() {
+      return mediators.get(ThreadLocalRandom.current().nextInt(mediators.size()));
+    }
+  }
 
   private final Target target;
   private final RequestGenerator generator;
@@ -214,14 +218,14 @@ public final class Workload implements AutoCloseable {
   }
 
   private URI drawMediator() {
-    return target.mediators().get(ThreadLocalRandom.current().nextInt(target.mediators().size()));
+    return target.drawMediator();
   }
 
   private static boolean isFinal(Outcome outcome) {
     return outcome.status() == Status.COMMITTED || outcome.status() == Status.ABORTED;
   }
 
-  private static boolean isTransient(Outcome outcome) {
+  static boolean isTransient(Outcome outcome) {
     return !isFinal(outcome)
         || (outcome.errorCode() != null
             && ReadChecker.PERMITTED_ERRORS.contains(outcome.errorCode()));
@@ -256,6 +260,11 @@ public final class Workload implements AutoCloseable {
             return true;
           });
     }
+    invokeAll(clients);
+  }
+
+  static void invokeAll(List<Callable<Boolean>> clients)
+      throws InterruptedException, ExecutionException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Future<Boolean> result : executor.invokeAll(clients)) {
         result.get();

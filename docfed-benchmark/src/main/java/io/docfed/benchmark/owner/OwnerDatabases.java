@@ -28,8 +28,11 @@ public record OwnerDatabases(Map<String, Connector> connectorsBySource) {
     Connection connect() throws SQLException;
   }
 
-  /** Returns the databases of all customs sources. See {@link #URL_DESCRIPTION}. */
-  public static OwnerDatabases fromUrlTemplate(String template) {
+  /**
+   * Returns the databases of the customs sources, with the first portCount ports. See {@link
+   * #URL_DESCRIPTION}.
+   */
+  public static OwnerDatabases fromUrlTemplate(String template, int portCount) {
     checkArgument(
         template.startsWith("jdbc:postgresql://") && template.contains(PLACEHOLDER),
         "--owner-url must start with jdbc:postgresql:// and contain %s",
@@ -41,7 +44,7 @@ public record OwnerDatabases(Map<String, Connector> connectorsBySource) {
         Maps.toMap(
             Stream.concat(
                     Stream.of("tariff", "treasury", "lab"),
-                    CodeLists.PORTS.stream().map(OwnerDatabases::formatPortSource))
+                    CodeLists.PORTS.stream().limit(portCount).map(OwnerDatabases::formatPortSource))
                 .toList(),
             name ->
                 () ->

@@ -36,12 +36,18 @@ public final class OwnerSession implements AutoCloseable {
   /** Runs one statement, and returns the number of rows that it has changed. */
   public static int executeUpdate(Connection connection, String sql, Object... parameters)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setObject(index + 1, parameters[index]);
-      }
+    try (PreparedStatement statement = prepareStatement(connection, sql, parameters)) {
       return statement.executeUpdate();
     }
+  }
+
+  public static PreparedStatement prepareStatement(
+      Connection connection, String sql, Object... parameters) throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(sql);
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+    return statement;
   }
 
   @Override

@@ -35,6 +35,16 @@ public record OwnerTransaction(Column column, long dossierId, String[] keys, lon
                   keyName,
                   keyType);
     }
+
+    /** Returns the source that has the column, for a dossier whose port has the code portCode. */
+    public String getSource(String portCode) {
+      return switch (this) {
+        case DUTY, QUANTITY -> "tariff";
+        case DUE_DATE -> "treasury";
+        case FINDINGS -> "lab";
+        case PARTY_NAME -> OwnerDatabases.formatPortSource(portCode);
+      };
+    }
   }
 
   /** Returns the number of changed rows, which is 0 if the database lacks the dossier. */

@@ -1,5 +1,6 @@
 package io.docfed.cli.bench;
 
+import io.docfed.benchmark.customs.CodeLists;
 import io.docfed.benchmark.driver.ClientTrust;
 import io.docfed.benchmark.driver.Target;
 import io.docfed.benchmark.owner.OwnerDatabases;
@@ -116,7 +117,9 @@ final class TargetOptions {
           mediators,
           tokens,
           new CpuMeter(pidsByRole, otherPids.keySet()),
-          ownerUrl == null ? owners : OwnerDatabases.fromUrlTemplate(ownerUrl));
+          ownerUrl == null
+              ? owners
+              : OwnerDatabases.fromUrlTemplate(ownerUrl, CodeLists.PORTS.size()));
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()));
     }

@@ -182,10 +182,10 @@ class LiveAmendmentTest {
   @Test
   void previewTriesTheChangesInTheDatabase() {
     String body = "{\"type\": \"orders\", \"id\": 3, \"set\": {\"total\": %d}}";
-    client.sendPost("/v1/amendments/preview", body.formatted(5)).requireSuccess();
+    client.sendPost("/v1/amendment-previews", body.formatted(5)).requireSuccess();
     assertThat(
             client
-                .sendPost("/v1/amendments/preview", body.formatted(5000))
+                .sendPost("/v1/amendment-previews", body.formatted(5000))
                 .requireError(400, "INVALID_REQUEST"))
         .contains("check constraint");
     assertThat(readOrder(3).path("total").asInt()).isEqualTo(1);

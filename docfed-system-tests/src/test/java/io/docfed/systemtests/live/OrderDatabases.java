@@ -130,7 +130,8 @@ final class OrderDatabases implements AutoCloseable {
           ports.firstPort(),
           "fsync=off",
           "wal_level=logical",
-          "max_prepared_transactions=50");
+          "max_prepared_transactions=100",
+          "max_connections=200");
 
   private OrderDatabases() throws IOException {}
 

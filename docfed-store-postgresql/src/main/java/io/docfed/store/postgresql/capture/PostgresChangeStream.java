@@ -211,6 +211,11 @@ final class PostgresChangeStream implements ChangeStream {
     }
     return control.call(
         connection -> {
+          if (Sql.of("SELECT WHERE {}", Prerequisites.MAY_BE_SYNCHRONOUS).queryExists(connection)) {
+            throw control
+                .getDatabase()
+                .createError("synchronous_standby_names now matches the stream of docfed");
+          }
           slots.dropIdleSlots(connection, clusterId, slotName);
           return slots.readRetainedBytes(connection, slotName);
         });

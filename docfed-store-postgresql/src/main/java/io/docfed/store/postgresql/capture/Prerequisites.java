@@ -11,6 +11,13 @@ import java.util.stream.Collectors;
 
 /** Finds all that keeps a database from being followed safely, with the statements that fix it. */
 final class Prerequisites {
+  /**
+   * The stream acknowledges a transaction only once it is visible, so its commit must not wait for
+   * that.
+   */
+  static final String MAY_BE_SYNCHRONOUS =
+      "current_setting('synchronous_standby_names') ~* '[*]|(^|[ ,(\"])docfed($|[ ,)\"])'";
+
   private static final String SERVER_QUERY =
       """
       SELECT problem FROM pg_roles, LATERAL (VALUES
@@ -25,6 +32,8 @@ final class Prerequisites {
         (NOT {} AND (SELECT count(*) FROM pg_stat_replication) >= current_setting('max_wal_senders')::int,
           format('no WAL sender is free: ALTER SYSTEM SET max_wal_senders = %s; and restart the server',
             current_setting('max_wal_senders')::int + 10)),
+        ({},
+          'docfed could become the synchronous standby, and stall every commit: list the standbys by name in synchronous_standby_names'),
         (NOT rolreplication AND NOT rolsuper,
           format('the role may not read the WAL: ALTER ROLE %I REPLICATION;', rolname))
       ) checks(has_failed, problem) WHERE rolname = current_user AND has_failed""";
@@ -133,7 +142,7 @@ final class Prerequisites {
   private List<String> listServerProblems() throws SQLException {
     boolean isStandby = Sql.of("SELECT WHERE pg_is_in_recovery()").queryExists(connection);
     boolean hasSlot = !isStandby && slots.hasSlot(connection);
-    return Sql.of(SERVER_QUERY, hasSlot, hasSlot).queryStrings(connection);
+    return Sql.of(SERVER_QUERY, hasSlot, hasSlot, MAY_BE_SYNCHRONOUS).queryStrings(connection);
   }
 
   private List<String> listTableProblems(MappedTable mapped, CapturedTable table)
