@@ -95,7 +95,8 @@ public final class HistoryChecker {
     counts.put(
         "distinct commits", (long) amendments.replayCommits(timeline, observed, submitted, faults));
     ReadChecker reads = new ReadChecker(timeline, observed, submitted);
-    RefusalChecker refusals = new RefusalChecker(timeline, observed, submitted);
+    RefusalChecker refusals =
+        new RefusalChecker(timeline, observed, submitted, ledgers.hasWrites());
     try (Stream<Event> events = history.get()) {
       events.forEachOrdered(
           event -> {

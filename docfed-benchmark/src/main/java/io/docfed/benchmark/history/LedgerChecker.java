@@ -32,6 +32,10 @@ final class LedgerChecker {
     return writers.row(id).computeIfAbsent(name, _ -> new WriterRecord());
   }
 
+  boolean hasWrites() {
+    return !writers.isEmpty();
+  }
+
   /** All writes come before the first read. */
   void addWrite(Event.LedgerWrite write) {
     WriterRecord writer = getWriter(write.id(), write.writer());

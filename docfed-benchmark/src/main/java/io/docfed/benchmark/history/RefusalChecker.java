@@ -20,8 +20,14 @@ final class RefusalChecker {
   private final Timeline timeline;
   private final RunningMaximum observed;
   private final RunningMaximum submitted;
+  private final boolean hasLiveSources;
 
-  RefusalChecker(Timeline timeline, RunningMaximum observed, RunningMaximum submitted) {
+  RefusalChecker(
+      Timeline timeline,
+      RunningMaximum observed,
+      RunningMaximum submitted,
+      boolean hasLiveSources) {
+    this.hasLiveSources = hasLiveSources;
     this.timeline = timeline;
     this.observed = observed;
     this.submitted = submitted;
@@ -83,11 +89,15 @@ final class RefusalChecker {
     return errorCodes;
   }
 
-  /** Any port may be needed, because the mediator may have to search for the header. */
-  private static boolean mayNeedSource(ObjectNode request, String source) {
-    return Part.COLLECTIONS.stream()
-        .filter(part -> part != Part.PARTIES && !changesPart(request, part))
-        .noneMatch(part -> part.getSource("").equals(source));
+  /**
+   * Any port may be needed, because the mediator may have to search for the header. The owner of
+   * any live source may have changed the version.
+   */
+  private boolean mayNeedSource(ObjectNode request, String source) {
+    return (hasLiveSources && request.has("expected_version"))
+        || Part.COLLECTIONS.stream()
+            .filter(part -> part != Part.PARTIES && !changesPart(request, part))
+            .noneMatch(part -> part.getSource("").equals(source));
   }
 
   private static boolean changesPart(ObjectNode request, Part part) {

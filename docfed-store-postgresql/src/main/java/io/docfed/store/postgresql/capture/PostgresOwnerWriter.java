@@ -31,7 +31,7 @@ final class PostgresOwnerWriter implements OwnerWriter {
   private static final int MAX_IDLE_CONNECTIONS = 8;
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(1);
   private static final String UNDEFINED_OBJECT = "42704";
-  private static final String FEATURE_NOT_SUPPORTED = "0A000";
+  static final String FEATURE_NOT_SUPPORTED = "0A000";
 
   /** A lock timeout, a deadlock, and the limit of max_prepared_transactions. */
   private static final Set<String> BUSY_STATES = Set.of("55P03", "40P01", "53200");
@@ -201,8 +201,9 @@ final class PostgresOwnerWriter implements OwnerWriter {
     }
     // The other connections and the tables may be affected too.
     reset();
+    // After DDL, a cached plan fails with this state, and a new connection succeeds.
     return state.equals(FEATURE_NOT_SUPPORTED)
-        ? new DocfedException(ErrorCode.INVALID_REQUEST, translated.getMessage())
+        ? new DocfedException(ErrorCode.OVERLOADED, translated.getMessage())
         : translated;
   }
 

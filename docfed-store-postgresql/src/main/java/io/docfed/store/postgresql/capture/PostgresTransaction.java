@@ -242,6 +242,12 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
                     "the prepared transaction may not be durable: " + warning.getMessage());
               }
             }
+          } catch (SQLException e) {
+            if (PostgresOwnerWriter.FEATURE_NOT_SUPPORTED.equals(e.getSQLState())) {
+              throw createRefusal(
+                  "a trigger of its database has used NOTIFY or a temporary table, which prevents PREPARE TRANSACTION");
+            }
+            throw e;
           }
           return true;
         });
