@@ -162,7 +162,7 @@ final class LockedDocument implements AutoCloseable {
     Row expectedRow = expected.after();
     boolean isHeader = stored.fragmentIndex() == Schema.HEADER_INDEX;
     boolean isAllowed =
-        storedRow == null || expectedRow == null
+        (storedRow == null || expectedRow == null)
             ? !isRequested && !isHeader
             : !isHeader
                 || environment.federation().getPartitioningFields().stream()

@@ -279,7 +279,8 @@ final class LiveAttempt implements AutoCloseable {
     OwnerCall.Finish finish = new OwnerCall.Finish(attemptId, isCommitted);
     participants.forEach(
         (source, lastCall) -> {
-          CompletableFuture<?> _ = lastCall.handle((_, _) -> send(source, finish));
+          CompletableFuture<?> _ =
+              lastCall.handle((_, _) -> true).thenCompose(_ -> send(source, finish));
         });
     participants.clear();
   }
