@@ -85,6 +85,12 @@ public interface CommitLog extends AutoCloseable {
   /** Like {@link #readCommits}, for the changes to the ids in the range, at all shards. */
   CommitPage readRangeCommits(IdRange range, LogPosition after, Deadline deadline);
 
+  /**
+   * Says that a request waits for {@link #readCommits} to reach the number. If no page follows
+   * soon, the client searches for a newer leader than the one that holds its poll. Does not block.
+   */
+  void expectCommit(long number);
+
   /** Stores one chunk of a large amendment. It stays invisible until a commit refers to it. */
   ChangePart uploadChunk(long readSnapshot, ShardChange change, Deadline deadline);
 

@@ -148,6 +148,11 @@ final class CommitLogClient implements CommitLog {
     return readPage(new Query.Commits(null, range, after), deadline);
   }
 
+  @Override
+  public void expectCommit(long number) {
+    connection.expectCommit(number);
+  }
+
   private CommitPage readPage(Query.Commits query, Deadline deadline) {
     LogPosition after = query.after();
     Query.Commits.Page page = connection.query(query, 0, deadline);

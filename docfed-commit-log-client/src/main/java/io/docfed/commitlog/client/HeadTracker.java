@@ -9,8 +9,10 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.RecentChanges;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.DefinitionBinding;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -63,13 +65,24 @@ final class HeadTracker {
     return head;
   }
 
-  /** Applies a confirmed update that was requested with the current position. One at a time. */
+  /**
+   * Applies a confirmed update that was requested with the current position or an earlier one.
+   * Returns the newest head. One at a time.
+   */
   LogHead applyUpdate(HeadUpdate update) {
     LogHead known = head;
     long number = update.position().number();
     if (!update.containsKnown()) {
       throw new LogDivergedException(known.position(), number);
     }
+    // Overlapping reads can reach the leader in another order than they began in.
+    if (number < known.snapshot().number()
+        || update.epoch() < known.epoch()
+        || update.metadataVersion() < known.metadataVersion()) {
+      return known;
+    }
+    List<IdRange> changedIds = update.changedIds();
+    long repeatedCount = changedIds.size() - (number - known.snapshot().number());
     Snapshot snapshot =
         number == known.snapshot().number()
             ? known.snapshot()
@@ -77,7 +90,12 @@ final class HeadTracker {
                 number,
                 known.snapshot().lastCommitByShard().clone(),
                 update.changedShards(),
-                known.snapshot().recentChanges().append(number, update.changedIds()));
+                known
+                    .snapshot()
+                    .recentChanges()
+                    .append(
+                        number,
+                        changedIds.subList((int) Math.max(0, repeatedCount), changedIds.size())));
     LogHead next =
         new LogHead(
             snapshot,

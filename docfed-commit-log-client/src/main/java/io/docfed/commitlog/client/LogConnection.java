@@ -15,6 +15,9 @@ interface LogConnection extends AutoCloseable {
   /** Runs the query on a leader that has applied commit minimumNumber. */
   <R> R query(Query<R> query, long minimumNumber, Deadline deadline);
 
+  /** See {@link CommitLog#expectCommit}. */
+  default void expectCommit(long number) {}
+
   @Override
   void close();
 }

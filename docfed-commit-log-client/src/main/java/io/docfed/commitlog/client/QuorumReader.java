@@ -1,7 +1,5 @@
 package io.docfed.commitlog.client;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Sets;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.protocol.HeadRequest;
@@ -13,24 +11,32 @@ import io.docfed.commitlog.protocol.QuorumRead;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.rpc.ResponseListener;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one {@link QuorumRead} at a time for all callers. A caller never joins the read in flight,
- * whose answers may predate its call: it waits for the next.
+ * Runs {@link QuorumRead}s for all callers. A caller never joins a read in flight, whose answers
+ * may predate its call: it waits for the next. Over a long link, a few reads overlap.
  *
  * <p>A read first asks only the majority that answered the previous one. Responses complete it on
  * the event loop, and a timer widens it to all members if it takes long.
  */
 final class QuorumReader {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** How often a read that has needed one retry asks again. */
+  private static final long ELECTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
   /**
    * A read that had to queue starts no sooner after the previous one than this for each of that
@@ -41,24 +47,35 @@ final class QuorumReader {
 
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** One more read may be in flight for each such part of the shortest recent round trip. */
+  private static final long NANOS_PER_OVERLAPPING_READ = TimeUnit.MICROSECONDS.toNanos(700);
+
+  private static final int MAX_READS_IN_FLIGHT = 4;
+
   /** How often a waiting caller checks for its cancellation. */
   private static final long CANCELLATION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final QuorumRead UNSTARTED_READ = new QuorumRead(Membership.NONE);
 
-  private static final ScheduledExecutorService TIMER =
+  static final ScheduledExecutorService TIMER =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("quorum-read-timer").factory());
 
   private final MemberPeers peers;
   private final HeadTracker tracker;
+  private final Consumer<String> leaderListener;
 
-  /** The read in flight, and the one that callers join. */
-  private @Nullable Round current;
+  /** The reads in flight, oldest first. */
+  private final Deque<Round> rounds = new ArrayDeque<>();
 
+  /** The read that callers join. */
   private @Nullable Round next;
-  private boolean retryScheduled;
+
+  private boolean isStartScheduled;
+  private boolean isRetryScheduled;
   private long lastJoinNanos;
+  private long earliestStartNanos;
+  private long shortestRoundTripNanos;
   private Set<String> preferredNames;
 
   /** The membership of the last confirmed leader. */
@@ -67,9 +84,11 @@ final class QuorumReader {
   private long membershipFingerprint;
   private volatile @Nullable String leaderName;
 
-  QuorumReader(MemberPeers peers, HeadTracker tracker) {
+  /** The listener receives the name of each new leader, and must not block. */
+  QuorumReader(MemberPeers peers, HeadTracker tracker, Consumer<String> leaderListener) {
     this.peers = peers;
     this.tracker = tracker;
+    this.leaderListener = leaderListener;
     preferredNames = peers.listKnownNames();
   }
 
@@ -92,76 +111,102 @@ final class QuorumReader {
     return head;
   }
 
+  /** Starts a read that asks all members at once, unless one is in flight. Does not block. */
+  void searchLeader() {
+    synchronized (this) {
+      if (!rounds.isEmpty()) {
+        return;
+      }
+      preferredNames = peers.listKnownNames();
+    }
+    var _ = joinNextRound();
+  }
+
   private CompletableFuture<LogHead> joinNextRound() {
     Round round;
-    boolean isIdle;
     synchronized (this) {
-      isIdle = current == null && next == null;
+      lastJoinNanos = System.nanoTime();
+      if (next == null && rounds.isEmpty()) {
+        earliestStartNanos = lastJoinNanos;
+      }
       round = next == null ? new Round() : next;
       next = round;
       round.callerCount++;
-      lastJoinNanos = System.nanoTime();
-      scheduleRetry();
+      scheduleRetry(RETRY_NANOS);
     }
-    if (isIdle) {
-      startNextRound();
-    }
+    startNextRoundIfDue();
     return round.result;
   }
 
-  private void startNextRound() {
+  private void startNextRoundIfDue() {
     Round round;
     Set<String> names;
     byte[] request;
     synchronized (this) {
-      round = requireNonNull(next);
+      round = next;
+      long maxRoundCount =
+          Math.min(1 + shortestRoundTripNanos / NANOS_PER_OVERLAPPING_READ, MAX_READS_IN_FLIGHT);
+      if (round == null || isStartScheduled || rounds.size() >= maxRoundCount) {
+        return;
+      }
+      long nowNanos = System.nanoTime();
+      if (earliestStartNanos - nowNanos > 0) {
+        isStartScheduled = true;
+        Future<?> _ =
+            TIMER.schedule(
+                this::runScheduledStart, earliestStartNanos - nowNanos, TimeUnit.NANOSECONDS);
+        return;
+      }
       next = null;
-      current = round;
+      rounds.add(round);
+      earliestStartNanos =
+          nowNanos + Math.min(MAX_INTERVAL_NANOS, round.callerCount * INTERVAL_NANOS_PER_CALLER);
       names = preferredNames;
       request = new HeadRequest(tracker.getHead().position(), membershipFingerprint).encode();
       round.read = new QuorumRead(membership);
       round.inFlight.addAll(names);
-      round.startNanos = System.nanoTime();
+      round.startNanos = nowNanos;
     }
     round.send(names, request);
   }
 
-  private synchronized void scheduleRetry() {
-    if (!retryScheduled) {
-      retryScheduled = true;
-      Future<?> _ = TIMER.schedule(this::retryCurrentRound, RETRY_NANOS, TimeUnit.NANOSECONDS);
-    }
-  }
-
-  /** Stops once every caller has timed out. The next caller then resumes the same read. */
-  private void retryCurrentRound() {
-    Round round;
-
+  private void runScheduledStart() {
     synchronized (this) {
-      retryScheduled = false;
-      long now = System.nanoTime();
-      if ((current == null && next == null)
-          || now - lastJoinNanos > RemoteConnection.UNAVAILABLE_TIMEOUT.toNanos()) {
-        return;
-      }
-      scheduleRetry();
-      round = current;
-      if (round == null || now - round.startNanos < RETRY_NANOS / 2) {
-        return;
-      }
+      isStartScheduled = false;
     }
-    askMembers(round, peers.listKnownNames());
+    startNextRoundIfDue();
   }
 
-  /** Skips the members whose answer is pending. The request asks for the current addresses. */
-  private void askMembers(Round round, Set<String> names) {
+  private synchronized void scheduleRetry(long delayNanos) {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      Future<?> _ = TIMER.schedule(this::retryNewestRound, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /**
+   * Asks every member whose answer is not pending, and for the current addresses too. Stops once
+   * every caller has timed out. The next caller then resumes the same read.
+   */
+  private void retryNewestRound() {
+    Round round;
     Set<String> idleNames;
     byte[] request;
     synchronized (this) {
-      if (round != current) {
+      isRetryScheduled = false;
+      long nowNanos = System.nanoTime();
+      if ((rounds.isEmpty() && next == null)
+          || nowNanos - lastJoinNanos > RemoteConnection.UNAVAILABLE_TIMEOUT.toNanos()) {
         return;
       }
-      idleNames = Sets.difference(names, round.inFlight).immutableCopy();
+      long ageNanos = rounds.isEmpty() ? 0 : nowNanos - rounds.getFirst().startNanos;
+      boolean isLate = ageNanos >= RETRY_NANOS / 2 + shortestRoundTripNanos;
+      scheduleRetry(isLate && ageNanos < 25 * RETRY_NANOS ? ELECTION_POLL_NANOS : RETRY_NANOS);
+      if (!isLate) {
+        return;
+      }
+      round = rounds.getLast();
+      idleNames = Sets.difference(peers.listKnownNames(), round.inFlight).immutableCopy();
       round.inFlight.addAll(idleNames);
       request = new HeadRequest(tracker.getHead().position(), 0).encode();
     }
@@ -175,41 +220,43 @@ final class QuorumReader {
           .nodes()
           .forEach(report.head() != null ? peers::putAddress : peers::putAddressIfAbsent);
     }
-    Runnable completion;
-    boolean hasNext;
+    Consumer<Round> completion;
+    List<Round> ended = new ArrayList<>();
+    QuorumRead.Result confirmed;
+    boolean hasNewLeader;
     synchronized (this) {
       round.inFlight.remove(name);
-      if (round != current || report == null) {
-        return;
-      }
-      QuorumRead.Result confirmed = round.read.addReport(name, report);
+      confirmed =
+          report == null || !rounds.contains(round) ? null : round.read.addReport(name, report);
       if (confirmed == null) {
         return;
       }
-      recordLeader(confirmed, round.read);
+      hasNewLeader = !confirmed.leaderName().equals(leaderName);
+      recordResult(round, confirmed);
       try {
         LogHead head = tracker.applyUpdate(confirmed.head());
-        completion = () -> round.result.complete(head);
+        completion = waiting -> waiting.result.complete(head);
       } catch (DocfedException e) {
-        completion = () -> round.result.completeExceptionally(e);
+        completion = waiting -> waiting.result.completeExceptionally(e);
       }
-      current = null;
-      hasNext = next != null;
-    }
-    if (hasNext) {
-      long intervalNanos =
-          Math.min(MAX_INTERVAL_NANOS, round.callerCount * INTERVAL_NANOS_PER_CALLER);
-      long delayNanos = round.startNanos + intervalNanos - System.nanoTime();
-      if (delayNanos > 0) {
-        Future<?> _ = TIMER.schedule(this::startNextRound, delayNanos, TimeUnit.NANOSECONDS);
-      } else {
-        startNextRound();
+      // This read also began after the callers of the earlier ones.
+      while (rounds.contains(round)) {
+        ended.add(rounds.removeFirst());
       }
     }
-    completion.run();
+    startNextRoundIfDue();
+    ended.forEach(completion);
+    if (hasNewLeader) {
+      leaderListener.accept(confirmed.leaderName());
+    }
   }
 
-  private void recordLeader(QuorumRead.Result confirmed, QuorumRead read) {
+  private void recordResult(Round round, QuorumRead.Result confirmed) {
+    // The estimate falls at once, and rises by at most 1.6% for each read.
+    shortestRoundTripNanos =
+        Math.min(
+            System.nanoTime() - round.startNanos,
+            shortestRoundTripNanos + Math.max(shortestRoundTripNanos / 64, 5000));
     if (!confirmed.membership().equals(membership)) {
       membership = confirmed.membership();
       membershipFingerprint = membership.computeFingerprint();
@@ -217,7 +264,7 @@ final class QuorumReader {
     leaderName = confirmed.leaderName();
     Set<String> quorum = new HashSet<>(Set.of(confirmed.leaderName()));
     for (String name : membership.listNames()) {
-      if (read.hasConfirmed(name) && !membership.isQuorum(quorum::contains)) {
+      if (round.read.hasConfirmed(name) && !membership.isQuorum(quorum::contains)) {
         quorum.add(name);
       }
     }

@@ -20,10 +20,15 @@ import io.docfed.rpc.PeerUnavailableException;
 import io.docfed.rpc.ResponseListener;
 import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -32,18 +37,60 @@ final class RemoteConnection implements LogConnection {
   /** How long an operation is retried. It covers several elections. */
   static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(5);
 
-  /** A paused leader never answers, so a call that takes this long searches for a newer one. */
-  private static final long LEADER_CHECK_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(Query.POLL_MILLIS + 150);
+  /** A paused leader never answers, so a call that is this late searches for a newer one. */
+  private static final long LEADER_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** The same for a poll, while a request waits for a commit that it should bring. */
+  private static final long EXPECTED_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private record PendingCall(String leaderName, CompletableFuture<byte[]> response) {}
 
   private final MemberPeers peers;
   private final QuorumReader reader;
 
+  private final Set<PendingCall> pendingCalls = ConcurrentHashMap.newKeySet();
+
+  private final AtomicBoolean isExpectingPage = new AtomicBoolean();
+  private final AtomicLong pageCount = new AtomicLong();
+  private volatile long polledHeadNumber;
+
   RemoteConnection(MemberPeers peers, HeadTracker tracker) {
     this.peers = peers;
-    reader = new QuorumReader(peers, tracker);
+    reader = new QuorumReader(peers, tracker, this::redirectCalls);
+  }
+
+  private void redirectCalls(String leaderName) {
+    for (PendingCall call : pendingCalls) {
+      if (!call.leaderName().equals(leaderName)) {
+        call.response().completeExceptionally(createUnavailableException("its leader has changed"));
+      }
+    }
+  }
+
+  @Override
+  public void expectCommit(long number) {
+    if (number > polledHeadNumber && isExpectingPage.compareAndSet(false, true)) {
+      schedulePageCheck(pageCount.get(), System.nanoTime());
+    }
+  }
+
+  private void schedulePageCheck(long knownPageCount, long startNanos) {
+    Runnable check =
+        () -> {
+          if (pageCount.get() != knownPageCount
+              || System.nanoTime() - startNanos
+                  > TimeUnit.MILLISECONDS.toNanos(Query.POLL_MILLIS)) {
+            isExpectingPage.set(false);
+            return;
+          }
+          if (!pendingCalls.isEmpty()) {
+            reader.searchLeader();
+          }
+          schedulePageCheck(knownPageCount, startNanos);
+        };
+    Future<?> _ = QuorumReader.TIMER.schedule(check, EXPECTED_COMMIT_NANOS, TimeUnit.NANOSECONDS);
   }
 
   /** Returns the leader and the members as of a read that starts after the call. */
@@ -71,7 +118,7 @@ final class RemoteConnection implements LogConnection {
   public Decision propose(Command command, Deadline deadline) {
     TrafficClass trafficClass = command.isUpload() ? TrafficClass.BULK : TrafficClass.INTERACTIVE;
     return DecisionCodec.decodeDecision(
-        callLeader(trafficClass, Methods.PROPOSE, command.encode(), deadline));
+        callLeader(trafficClass, Methods.PROPOSE, command.encode(), LEADER_CHECK_NANOS, deadline));
   }
 
   @Override
@@ -81,12 +128,23 @@ final class RemoteConnection implements LogConnection {
             ? TrafficClass.BULK
             : TrafficClass.INTERACTIVE;
     byte[] request = query.encodeRequest(minimumNumber);
-    return query.readAnswer(
-        new ByteReader(callLeader(trafficClass, Methods.QUERY, request, deadline)));
+    long checkNanos =
+        LEADER_CHECK_NANOS
+            + (query instanceof Query.Commits
+                ? TimeUnit.MILLISECONDS.toNanos(Query.POLL_MILLIS)
+                : 0);
+    R answer =
+        query.readAnswer(
+            new ByteReader(callLeader(trafficClass, Methods.QUERY, request, checkNanos, deadline)));
+    if (answer instanceof Query.Commits.Page page) {
+      polledHeadNumber = page.headNumber();
+      pageCount.incrementAndGet();
+    }
+    return answer;
   }
 
   private byte[] callLeader(
-      TrafficClass trafficClass, int method, byte[] request, Deadline deadline) {
+      TrafficClass trafficClass, int method, byte[] request, long checkNanos, Deadline deadline) {
     long expiryNanos = System.nanoTime() + UNAVAILABLE_TIMEOUT.toNanos();
     if (reader.getLeaderName() == null) {
       readHead(deadline, expiryNanos);
@@ -103,10 +161,12 @@ final class RemoteConnection implements LogConnection {
                   request,
                   deadline,
                   ResponseListener.createCompleting(response));
+      PendingCall pending = new PendingCall(leaderName, response);
+      pendingCalls.add(pending);
       String reason = "its leader did not answer";
       try {
         while (leaderName.equals(reader.getLeaderName()) && System.nanoTime() - expiryNanos < 0) {
-          byte[] payload = poll(response, LEADER_CHECK_NANOS, deadline);
+          byte[] payload = poll(response, checkNanos, deadline);
           if (payload != null) {
             return payload;
           }
@@ -117,10 +177,13 @@ final class RemoteConnection implements LogConnection {
           throw e;
         }
         reason = e.getMessage();
-        LockSupport.parkNanos(RETRY_DELAY_NANOS);
-        readHead(deadline, expiryNanos);
+        if (leaderName.equals(reader.getLeaderName())) {
+          LockSupport.parkNanos(RETRY_DELAY_NANOS);
+          readHead(deadline, expiryNanos);
+        }
       } finally {
-        if (!response.isDone()) {
+        pendingCalls.remove(pending);
+        if (response.state() != Future.State.SUCCESS) {
           call.cancel();
         }
       }

@@ -32,6 +32,9 @@ public final class Methods {
   /** A {@link MemberChange} in, nothing out once it has committed. Only the leader answers. */
   public static final int CHANGE_MEMBERS = 10;
 
+  /** Nothing in, one byte out, which is 1 if the member leads. */
+  public static final int PING_LEADER = 11;
+
   /** The first of the numbers that carry Raft's own messages. */
   public static final int FIRST_RAFT_METHOD = 20;
 

@@ -184,7 +184,10 @@ public final class CommitLogNode implements AutoCloseable {
               () -> members.listOtherMembers().stream().allMatch(members::isResponsive),
               this::stop);
       copyMonitor = monitor;
-      network.addRoutes(routes, node, monitor);
+      LeaderMonitor leaderMonitor = new LeaderMonitor(node, members, storage);
+      network.addRoutes(routes, node, monitor, leaderMonitor);
+      closers.push(
+          Thread.ofPlatform().daemon().name("leader-monitor").start(leaderMonitor)::interrupt);
       routes.addStream(
           Methods.BACKUP,
           call ->

@@ -20,6 +20,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.commitlog.protocol.Membership;
+import io.docfed.commitlog.protocol.Methods;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -53,6 +54,7 @@ final class RaftNetwork {
   private final Function<String, Peer> peerProvider;
   private final Supplier<Membership> membershipSupplier;
   private final RecoveryGate gate;
+  private volatile @Nullable SentPreVote ownPreVote;
   private final DiskMonitor monitor;
   private final ElectionHold electionHold;
   private final LongPredicate snapshotVerifier;
@@ -89,6 +91,9 @@ final class RaftNetwork {
     if (request instanceof RequestVoteRequest vote && !permitsVote(vote)) {
       runCallback(callback, createVoteRefusal(), null);
       return;
+    }
+    if (request instanceof RequestVoteRequest vote && vote.getPreVote()) {
+      ownPreVote = new SentPreVote(vote, System.nanoTime());
     }
     if (request instanceof AppendEntriesRequest append) {
       electionHold.recordLeader(append.getTerm());
@@ -212,9 +217,11 @@ final class RaftNetwork {
     }
   }
 
-  void addRoutes(Routes routes, NodeImpl node, SnapshotCopyMonitor copyMonitor) {
+  void addRoutes(
+      Routes routes, NodeImpl node, SnapshotCopyMonitor copyMonitor, LeaderMonitor leaderMonitor) {
+    routes.addInline(Methods.PING_LEADER, leaderMonitor::answerPing);
     for (RaftMethod method : RaftMethod.values()) {
-      Routes.Handler handler = call -> serveRequest(node, copyMonitor, method, call);
+      Routes.Handler handler = call -> serveRequest(node, copyMonitor, leaderMonitor, method, call);
       // Appends must keep their order, and do not wait for the disk in the handler.
       routes.addInline(
           method.getNumber(),
@@ -225,7 +232,11 @@ final class RaftNetwork {
   }
 
   private void serveRequest(
-      NodeImpl node, SnapshotCopyMonitor copyMonitor, RaftMethod method, ServerCall call)
+      NodeImpl node,
+      SnapshotCopyMonitor copyMonitor,
+      LeaderMonitor leaderMonitor,
+      RaftMethod method,
+      ServerCall call)
       throws InvalidProtocolBufferException {
     if (monitor.shouldWithdraw()) {
       throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, LogMember.STALLED_REASON);
@@ -245,6 +256,7 @@ final class RaftNetwork {
             checkLeader(request.getTerm());
             Message answer = node.handleAppendEntriesRequest(request, done);
             electionHold.recordLeader(request.getTerm());
+            leaderMonitor.recordAppend(request.getTerm(), request.getServerId());
             yield answer;
           }
           case InstallSnapshotRequest request -> {
@@ -262,11 +274,17 @@ final class RaftNetwork {
             checkLeader(request.getTerm());
             yield node.handleTimeoutNowRequest(request, done);
           }
-          case RequestVoteRequest request when !permitsVote(request) -> createVoteRefusal();
-          case RequestVoteRequest request ->
-              request.getPreVote()
-                  ? answerPreVote(node, request)
-                  : node.handleRequestVoteRequest(request);
+          case RequestVoteRequest request
+              when !permitsVote(request) || isPrecededByOwnPreVote(request) ->
+              createVoteRefusal();
+          case RequestVoteRequest request when request.getPreVote() -> {
+            Message answer = answerPreVote(node, request);
+            if (answer instanceof RequestVoteResponse vote && vote.getGranted()) {
+              leaderMonitor.recordGrantedPreVote();
+            }
+            yield answer;
+          }
+          case RequestVoteRequest request -> node.handleRequestVoteRequest(request);
           case Message request -> {
             hasServedSnapshotFile = true;
             verifiedSnapshotIndex = 0;
@@ -292,6 +310,11 @@ final class RaftNetwork {
             : request.toBuilder()
                 .setServerId(MemberOptions.createPeerId(names.iterator().next()).toString())
                 .build());
+  }
+
+  private boolean isPrecededByOwnPreVote(RequestVoteRequest request) {
+    SentPreVote own = ownPreVote;
+    return own != null && own.precedes(request, System.nanoTime());
   }
 
   private void checkLeader(long term) {

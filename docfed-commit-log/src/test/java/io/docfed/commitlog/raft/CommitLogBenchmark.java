@@ -16,13 +16,16 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** Measures three log processes alone. journal/quorum-reads.md has the command and the figures. */
 final class CommitLogBenchmark {
   private static final int SECONDS_PER_LOAD = 8;
-  private static final int FAILOVER_COUNT = 10;
+  private static final int FAILOVER_COUNT = 8;
+  private static final int FAILOVER_TRIAL_MILLIS = 6000;
 
   private final LogProcesses cluster;
   private final CommitLog log;
@@ -112,16 +115,23 @@ final class CommitLogBenchmark {
         getOwnCpuTime().minus(clientCpu).toNanos() / elapsedNanos);
   }
 
+  /** Reports the slowest read and the slowest commit around each fault of the leader. */
   private void measureFailover(boolean pauses) throws Exception {
-    List<Long> stalls = new ArrayList<>();
+    List<Long> readStalls = new ArrayList<>();
+    List<Long> commitStalls = new ArrayList<>();
     for (int i = 0; i < FAILOVER_COUNT; i++) {
-      commitUpdate();
-      Thread.sleep(1000 + new Random().nextInt(500));
       int leader = cluster.waitForLeader();
-      long start = System.nanoTime();
-      cluster.sendSignal(leader, pauses ? "STOP" : "KILL");
-      commitUpdate();
-      stalls.add((System.nanoTime() - start) / 1_000_000);
+      Deadline end = Deadline.afterMillis(FAILOVER_TRIAL_MILLIS);
+      try (ExecutorService threads = Executors.newCachedThreadPool()) {
+        Future<Long> read =
+            threads.submit(
+                () -> measureSlowest(() -> log.readHead(Deadline.createUnlimited()), 1, end));
+        Future<Long> commit = threads.submit(() -> measureSlowest(this::commitUpdate, 5, end));
+        Thread.sleep(FAILOVER_TRIAL_MILLIS - 1500);
+        cluster.sendSignal(leader, pauses ? "STOP" : "KILL");
+        readStalls.add(read.get());
+        commitStalls.add(commit.get());
+      }
       if (pauses) {
         cluster.sendSignal(leader, "CONT");
       } else {
@@ -129,8 +139,23 @@ final class CommitLogBenchmark {
       }
       cluster.waitUntilReady();
     }
-    Collections.sort(stalls);
-    System.out.printf("ms from %s to a read and a commit: %s%n", pauses ? "pause" : "kill", stalls);
+    Collections.sort(readStalls);
+    Collections.sort(commitStalls);
+    System.out.printf(
+        "%s: slowest read %s ms, slowest commit %s ms%n",
+        pauses ? "pause" : "kill", readStalls, commitStalls);
+  }
+
+  private static long measureSlowest(Runnable operation, long pauseMillis, Deadline end)
+      throws InterruptedException {
+    long slowestNanos = 0;
+    while (!end.isExpired()) {
+      long startNanos = System.nanoTime();
+      operation.run();
+      slowestNanos = Math.max(slowestNanos, System.nanoTime() - startNanos);
+      Thread.sleep(pauseMillis);
+    }
+    return TimeUnit.NANOSECONDS.toMillis(slowestNanos);
   }
 
   private static Duration getOwnCpuTime() {

@@ -144,7 +144,7 @@ public final class SourceNode implements AutoCloseable {
     SourceNode node =
         new SourceNode(
             placement,
-            new NodeState(placement.nodeName(), history, firstSnapshot),
+            new NodeState(placement.nodeName(), history, firstSnapshot, log::expectCommit),
             directory,
             transport,
             log);

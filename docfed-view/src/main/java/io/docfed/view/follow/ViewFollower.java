@@ -98,6 +98,7 @@ public final class ViewFollower {
       for (CompletableFuture<Boolean> progress = nextProgress;
           isLagging.getAsBoolean() && startNanos - lastCurrentNanos < STALL_TIMEOUT.toNanos();
           progress = nextProgress) {
+        log.expectCommit(headNumber + 1);
         progress.get(timeoutNanos - (System.nanoTime() - startNanos), TimeUnit.NANOSECONDS);
       }
     } catch (TimeoutException | ExecutionException _) {

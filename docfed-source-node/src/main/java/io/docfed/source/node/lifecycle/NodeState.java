@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ public final class NodeState {
 
   private final String nodeName;
   private final SourceHistory history;
+  private final LongConsumer waitListener;
   private final CommitWaiters waiters = new CommitWaiters(this);
   private volatile StateAndReason current =
       new StateAndReason(
@@ -65,8 +67,13 @@ public final class NodeState {
   private volatile boolean applying;
   private volatile Progress progress = Progress.NORMAL;
 
-  /** See {@link #setFirstSnapshot} for firstSnapshot. */
-  public NodeState(String nodeName, SourceHistory history, long firstSnapshot) {
+  /**
+   * See {@link #setFirstSnapshot} for firstSnapshot. The listener receives each commit that a
+   * request waits for.
+   */
+  public NodeState(
+      String nodeName, SourceHistory history, long firstSnapshot, LongConsumer waitListener) {
+    this.waitListener = waitListener;
     this.nodeName = nodeName;
     this.history = history;
     this.firstSnapshot = firstSnapshot;
@@ -285,6 +292,7 @@ public final class NodeState {
     if (appliedCommit >= waiter.commit()) {
       waiter.action().run();
     } else {
+      waitListener.accept(waiter.commit());
       waiters.add(waiter);
     }
   }
