@@ -74,11 +74,12 @@ public interface CommitLog extends AutoCloseable {
   boolean containsPosition(LogPosition position, Deadline deadline);
 
   /**
-   * Returns the next commits after a position, of any age. If there is none, waits for one for up
-   * to half a second, and returns as soon as it is committed. Followers call this in a loop.
+   * Returns the next commits after a position. If there is none, waits for one for up to half a
+   * second, and returns as soon as it is committed. Followers call this in a loop.
    *
    * @param shardName the {@link Shard#name} whose commits and changes to return, or null for all
    * @throws LogDivergedException if the log does not contain the position
+   * @throws CommitsExpiredException if a later commit of the shard, or of any, has expired
    */
   CommitPage readCommits(@Nullable String shardName, LogPosition after, Deadline deadline);
 
@@ -115,6 +116,8 @@ public interface CommitLog extends AutoCloseable {
   Decision commitTransaction(TransactionRequest request, Deadline deadline);
 
   CaptureLog getCaptureLog();
+
+  LogExpiry getExpiry();
 
   /**
    * Commits a version of the cluster definition, which is also a {@linkplain #commitFence fence}.

@@ -1,7 +1,9 @@
 package io.docfed.commitlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -21,8 +23,11 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.value.Row;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** The log's rules for live sources, of which {@code west} and {@code east} stand for two. */
@@ -32,7 +37,9 @@ class CaptureLogTest {
   private static final Decision ABORTED = new Decision.Aborted(0);
   private static final long HOLDER_ID = 7;
 
-  private final CommitLog log = InMemoryCommitLogs.create(TestAmendments.FEDERATION, () -> 0);
+  private final AtomicLong clockMillis = new AtomicLong();
+  private final CommitLog log =
+      InMemoryCommitLogs.create(TestAmendments.FEDERATION, clockMillis::get);
   private final CaptureLog captures = log.getCaptureLog();
   private long requestCount;
 
@@ -105,6 +112,77 @@ class CaptureLogTest {
         .isEqualTo(new MirrorHead(lastRenewal.freshAsOf(), 1, 1));
     assertThat(captures.readHeads(2, NO_DEADLINE))
         .isEqualTo(log.readHead(NO_DEADLINE).mirrors().headsBySource());
+  }
+
+  @Test
+  void expiryDeletesCapturesAndKeepsAmendmentsVersionsAndPositions() {
+    TestAmendments.commitUpdate(log, "officer", 1, "east");
+    for (int i = 0; i < 1500; i++) {
+      commit(
+          createRequest(
+              "west", createCapture("west", 1 + i % 2, Kind.UPDATE), CaptureRequest.UNCHECKED));
+    }
+    LogPosition middle = log.readHead(NO_DEADLINE).position();
+    assertThat(upload("bulk", 3)).isInstanceOf(Decision.Accepted.class);
+    commit(createRequest("west", createBulkCapture("bulk"), CaptureRequest.UNCHECKED));
+    long amended = TestAmendments.commitUpdate(log, "second", 4, "east");
+    LogExpiry expiry = log.getExpiry();
+    assertThat(expiry.expireChanges(amended, 1, NO_DEADLINE)).as("before the horizon").isFalse();
+    advanceClock(Duration.ofHours(1));
+    assertThat(expiry.readProgress(Duration.ofHours(2), NO_DEADLINE))
+        .isEqualTo(new LogExpiry.Progress(0, 0));
+    assertThat(expiry.readProgress(Duration.ofMinutes(30), NO_DEADLINE).agedNumber())
+        .isEqualTo(amended);
+    assertThat(expiry.expireChanges(amended, 2, NO_DEADLINE))
+        .as("under another definition")
+        .isFalse();
+    commit(createRequest("west", createCapture("west", 1, Kind.UPDATE), CaptureRequest.UNCHECKED));
+
+    IdList ids = IdList.of(DocumentId.of(1), DocumentId.of(2), DocumentId.of(3));
+    int stepCount = 0;
+    for (boolean hasMore = true; hasMore; stepCount++) {
+      hasMore = expiry.expireChanges(Long.MAX_VALUE, 1, NO_DEADLINE);
+      assertThat(log.readVersions(ids, amended, NO_DEADLINE)).containsExactly(1500, 1501, 1502);
+      assertThat(log.resolveSnapshot(amended, NO_DEADLINE).lastCommitByShard())
+          .containsExactly(amended, 1502);
+      assertThat(log.containsPosition(middle, NO_DEADLINE)).isTrue();
+      assertThat(
+              log.containsPosition(
+                  new LogPosition(middle.number(), middle.checksum() + 2), NO_DEADLINE))
+          .isFalse();
+      assertThat(listHistory(3)).isEmpty();
+      assertThat(expiry.readExpiredVersion(DocumentId.of(3), NO_DEADLINE)).isEqualTo(1502);
+    }
+
+    assertThat(stepCount).isGreaterThan(3);
+    assertThat(listHistory(1)).containsExactly(amended + 1, 1L);
+    assertThat(expiry.readExpiredVersion(DocumentId.of(1), NO_DEADLINE)).isEqualTo(1500);
+    assertThat(log.findAmendment("officer", NO_DEADLINE).getNumber()).isEqualTo(1);
+    assertThat(log.readCommits("east", LogPosition.START, NO_DEADLINE).commits()).hasSize(2);
+    assertThat(log.readCommits("east", middle, NO_DEADLINE).commits()).hasSize(1);
+    assertThat(log.readCommits("west", LogPosition.createUnverified(1502), NO_DEADLINE).commits())
+        .hasSize(1);
+    for (String shardName : Arrays.asList("west", null)) {
+      assertThatThrownBy(() -> log.readCommits(shardName, middle, NO_DEADLINE))
+          .isInstanceOfSatisfying(
+              CommitsExpiredException.class,
+              failure -> assertThat(failure.getOldestPosition()).isEqualTo(1502));
+    }
+    assertThatThrownBy(() -> log.readImportChunk(new ImportChunkId("bulk", "west", 0), NO_DEADLINE))
+        .hasMessageContaining("not in the archive");
+  }
+
+  private List<Long> listHistory(long id) {
+    return Lists.transform(
+        log.readHistory(DocumentId.of(id), Long.MAX_VALUE, 10, NO_DEADLINE),
+        Commit.Amendment::getNumber);
+  }
+
+  private void advanceClock(Duration duration) {
+    for (long minute = 0; minute < duration.toMinutes(); minute++) {
+      commit(createRequest("west", null, 0));
+      clockMillis.addAndGet(60_000);
+    }
   }
 
   @CanIgnoreReturnValue

@@ -1,6 +1,7 @@
 package io.docfed.cli.backup;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
@@ -22,6 +23,7 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.client.ShardExport;
+import io.docfed.source.retention.LastBackup;
 import io.docfed.source.wire.DocumentDecoder;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
@@ -96,7 +98,18 @@ public final class BackupCommand implements Callable<Integer> {
       log.readHead(Deadline.after(LOG_TIMEOUT));
       DurableFiles.writeString(backup.getFederationFile(), config.federationText());
       PlacementFile.read(cluster.getDirectory().path()).write(backup.path());
+      LastBackup record =
+          new LastBackup(
+              head.snapshot().number(), Set.copyOf(Lists.transform(shards, Shard::getName)));
+      if (log.getExpiry().readProgress(Duration.ZERO, Deadline.after(LOG_TIMEOUT)).expiredNumber()
+          > record.snapshot()) {
+        throw new CommandException(
+            "the backup took longer than the live sources' history_retention; raise that, and run it again");
+      }
       backup.writeManifest(head.snapshot().number(), config.federation(), unmappedNamesByShard);
+      if (!config.federation().listLiveSources().isEmpty()) {
+        record.writeTo(log, Deadline.after(LOG_TIMEOUT));
+      }
       progress.finish(
           "%d shards at snapshot %d in %s"
               .formatted(tasks.size() - 1, head.snapshot().number(), outputDirectory));

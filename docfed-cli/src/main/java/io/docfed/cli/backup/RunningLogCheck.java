@@ -49,6 +49,10 @@ final class RunningLogCheck implements AutoCloseable {
             "the commit log lacks the backup's commit %d, so the backup is from another cluster, or from commits that a restore has discarded"
                 .formatted(position.number()));
       }
+      // Throws if the changes after the backup have expired.
+      if (shard.getShard().source().isLive()) {
+        var _ = log.readCommits(shard.getShard().getName(), position, Deadline.after(LOG_TIMEOUT));
+      }
     }
   }
 

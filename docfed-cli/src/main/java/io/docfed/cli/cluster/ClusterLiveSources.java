@@ -7,9 +7,12 @@ import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.mediator.live.LiveSourceStatus;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.rpc.Transport;
+import io.docfed.source.retention.LogRetention;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The live sources of a running cluster, as its commit log reports them. */
 record ClusterLiveSources(LocalCluster cluster) {
@@ -31,6 +34,22 @@ record ClusterLiveSources(LocalCluster cluster) {
       return LiveSourceStatus.readAll(config.federation(), log, Deadline.after(READ_TIMEOUT));
     } catch (DocfedException _) {
       return List.of();
+    }
+  }
+
+  /** Returns null without a live source, and while the commit log is unavailable. */
+  LogRetention.@Nullable Plan fetchRetention() {
+    ClusterConfig config = cluster.getConfig();
+    if (config.federation().listLiveSources().isEmpty()) {
+      return null;
+    }
+    Transport transport = cluster.getConnection().getTransport();
+    try (CommitLog log =
+        CommitLogs.connectAsFollower(config.federation(), config.getTopology(), transport)) {
+      return new LogRetention(config.federation(), config.getTopology(), log, transport)
+          .createPlan(Deadline.after(READ_TIMEOUT));
+    } catch (DocfedException _) {
+      return null;
     }
   }
 

@@ -2,17 +2,20 @@ package io.docfed.cli.cluster;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import io.docfed.cli.io.MediatorClient;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConnection;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.mediator.live.LiveSourceStatus;
+import io.docfed.source.retention.LogRetention;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,12 +43,23 @@ final class StatusCommand implements Callable<Integer> {
         statuses.add(addExitReason(cluster, status));
       }
       List<LiveSourceStatus> liveSources = new ClusterLiveSources(cluster).fetchStatuses();
+      LogRetention.Plan retention =
+          liveSources.isEmpty() ? null : new ClusterLiveSources(cluster).fetchRetention();
       System.out.println(
           json
-              ? formatJson(cluster.getDirectory(), statuses, liveSources)
-              : formatTable(statuses) + formatLiveSources(liveSources));
+              ? formatJson(cluster.getDirectory(), statuses, liveSources, retention)
+              : formatTable(statuses)
+                  + formatLiveSources(liveSources)
+                  + formatRetention(retention));
     }
     return 0;
+  }
+
+  private static String formatRetention(LogRetention.@Nullable Plan plan) {
+    return plan == null || plan.limit().obstacle().isEmpty()
+        ? ""
+        : "\n\nThe commit log keeps changes beyond history_retention, because "
+            + plan.limit().obstacle();
   }
 
   private static String formatLiveSources(List<LiveSourceStatus> sources) {
@@ -81,8 +95,16 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String formatJson(
-      ClusterDirectory directory, List<NodeStatus> statuses, List<LiveSourceStatus> liveSources) {
+      ClusterDirectory directory,
+      List<NodeStatus> statuses,
+      List<LiveSourceStatus> liveSources,
+      LogRetention.@Nullable Plan retention) {
     ObjectNode root = MediatorClient.createObject();
+    if (retention != null) {
+      root.putObject("log_retention")
+          .put("expired_through", retention.expiredNumber())
+          .put("held_back_by", Strings.emptyToNull(retention.limit().obstacle()));
+    }
     ArrayNode entries = root.putArray("nodes");
     for (NodeStatus status : statuses) {
       NodeConfig node = status.node();

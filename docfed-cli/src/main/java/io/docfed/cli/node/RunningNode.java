@@ -18,6 +18,7 @@ import io.docfed.server.MediatorNode;
 import io.docfed.server.MediatorSettings;
 import io.docfed.source.node.definition.SourceHost;
 import io.docfed.source.node.migration.SourceRecords;
+import io.docfed.source.retention.LogRetention;
 import io.docfed.view.build.BuildSettings;
 import io.docfed.view.node.ViewNode;
 import java.io.Closeable;
@@ -145,7 +146,13 @@ public final class RunningNode implements AutoCloseable {
         CaptureNode.startIfNeeded(
             definition.federation(), topology, topology.getNode(node.getName()), transport, path);
     capture.ifPresent(started -> started.addRoutes(routes));
-    return () -> capture.ifPresent(CaptureNode::close);
+    Closeable retention =
+        LogRetention.startIfNeeded(
+            definition.federation(), topology, topology.getNode(node.getName()), transport);
+    return () -> {
+      retention.close();
+      capture.ifPresent(CaptureNode::close);
+    };
   }
 
   private static MediatorSettings createMediatorSettings(ClusterConfig config, NodeConfig node) {

@@ -12,11 +12,13 @@ import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
+import io.docfed.commitlog.CommitsExpiredException;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.ImportedIds;
 import io.docfed.commitlog.LogDivergedException;
+import io.docfed.commitlog.LogExpiry;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
@@ -164,6 +166,9 @@ final class CommitLogClient implements CommitLog {
       }
       page = connection.query(query, after.number(), deadline);
     }
+    if (after.number() < page.oldestPosition()) {
+      throw new CommitsExpiredException(after.number(), page.oldestPosition());
+    }
     if (page.end() == null) {
       throw new LogDivergedException(after, page.headNumber());
     }
@@ -221,6 +226,11 @@ final class CommitLogClient implements CommitLog {
   @Override
   public void skipCommitNumbers(long lostNumber, Deadline deadline) {
     connection.propose(new Command.SkipNumbers(lostNumber), deadline);
+  }
+
+  @Override
+  public LogExpiry getExpiry() {
+    return new LogExpiryClient(connection);
   }
 
   @Override

@@ -69,6 +69,9 @@ public sealed interface Command {
   /** Deletes the chunks of an amendment, except those to which a commit refers. */
   record DiscardChunks(List<ChangePart> chunks) implements Command {}
 
+  /** See {@link io.docfed.commitlog.LogExpiry#expireChanges}. */
+  record ExpireChanges(long number, long definitionVersion) implements Command {}
+
   /** Returns whether this is one of many large commands that follow each other. */
   default boolean isUpload() {
     return this instanceof Upload || this instanceof UploadImport || this instanceof UploadCapture;
@@ -151,6 +154,11 @@ public sealed interface Command {
         output.writeByte(24);
         output.writeVarLong(lostNumber);
       }
+      case ExpireChanges(long number, long definitionVersion) -> {
+        output.writeByte(30);
+        output.writeVarLong(number);
+        output.writeVarLong(definitionVersion);
+      }
       case AssignLogId(long logId) -> {
         output.writeByte(7);
         output.writeVarLong(logId);
@@ -203,6 +211,7 @@ public sealed interface Command {
                   DocumentWrite.readList(input)));
       case 14 -> new Capture(CaptureRequest.read(input));
       case 16 -> new UploadCapture(CaptureChunk.read(input));
+      case 30 -> new ExpireChanges(input.readVarLong(), input.readVarLong());
       default -> throw new IllegalArgumentException("unknown command tag " + tag);
     };
   }

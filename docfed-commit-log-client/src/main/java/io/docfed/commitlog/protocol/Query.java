@@ -2,6 +2,7 @@ package io.docfed.commitlog.protocol;
 
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
+import io.docfed.commitlog.LogExpiry;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.MirrorCondition;
@@ -58,6 +59,8 @@ public sealed interface Query<R> {
       case 23 -> new CaptureStates();
       case 26 -> new MirrorHeadsAt(input.readVarLong());
       case 27 -> new MirrorConditionAt(input.readString(), input.readVarLong());
+      case 40 -> new ExpiryProgress(input.readVarLong());
+      case 41 -> new ExpiredVersion(DocumentId.read(input));
       default -> throw new IllegalArgumentException("unknown query tag " + tag);
     };
   }
@@ -66,7 +69,8 @@ public sealed interface Query<R> {
   record Commits(@Nullable String shardName, IdRange range, LogPosition after)
       implements Query<Commits.Page> {
     /**
-     * The answer. Its end is null if the log does not contain the requested position.
+     * The answer. Its end is null if the log does not contain the requested position, or if that
+     * precedes oldestPosition.
      *
      * @param otherShardNames for each record, the shards whose parts shardName has excluded
      */
@@ -74,6 +78,7 @@ public sealed interface Query<R> {
         long headNumber,
         long horizon,
         long definitionVersion,
+        long oldestPosition,
         List<CommitRecord> records,
         List<List<String>> otherShardNames,
         @Nullable LogPosition end) {}
@@ -98,15 +103,18 @@ public sealed interface Query<R> {
       long headNumber = input.readVarLong();
       long horizon = input.readVarLong();
       long definitionVersion = input.readVarLong();
+      long oldestPosition = input.readVarLong();
       return input.readBoolean()
           ? new Page(
               headNumber,
               horizon,
               definitionVersion,
+              oldestPosition,
               readRecords(input),
               Codecs.readList(input, names -> Codecs.readList(names, ByteReader::readString)),
               LogPosition.read(input))
-          : new Page(headNumber, horizon, definitionVersion, List.of(), List.of(), null);
+          : new Page(
+              headNumber, horizon, definitionVersion, oldestPosition, List.of(), List.of(), null);
     }
   }
 
@@ -239,6 +247,34 @@ public sealed interface Query<R> {
     @Override
     public long[] readAnswer(ByteReader input) {
       return LongStream.generate(input::readVarLong).limit(ids.size()).toArray();
+    }
+  }
+
+  /** See {@link LogExpiry#readProgress}. */
+  record ExpiryProgress(long minAgeMillis) implements Query<LogExpiry.Progress> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(40);
+      output.writeVarLong(minAgeMillis);
+    }
+
+    @Override
+    public LogExpiry.Progress readAnswer(ByteReader input) {
+      return new LogExpiry.Progress(input.readVarLong(), input.readVarLong());
+    }
+  }
+
+  /** See {@link LogExpiry#readExpiredVersion}. */
+  record ExpiredVersion(DocumentId id) implements Query<Long> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(41);
+      id.write(output);
+    }
+
+    @Override
+    public Long readAnswer(ByteReader input) {
+      return input.readVarLong();
     }
   }
 

@@ -59,12 +59,32 @@ public final class QueryServer {
                 ErrorCode.COMMIT_LOG_UNAVAILABLE,
                 "this node has not applied commit " + minimumNumber);
           }
-          return Codecs.encode(output -> ArchiveAnswers.writeAnswer(query, archive, output));
+          return encodeAnswer(query, archive);
         };
     return query instanceof Query.Commits commits
         ? getSignal(commits)
             .thenApplyAsync(_ -> reader.get(), task -> runFollowerRead(commits, task))
         : CompletableFuture.supplyAsync(reader, Thread::startVirtualThread);
+  }
+
+  /** Reads again if changes have expired meanwhile, because a later entry may have deleted them. */
+  private byte[] encodeAnswer(Query<?> query, Archive archive) {
+    try {
+      byte[] answer = Codecs.encode(output -> ArchiveAnswers.writeAnswer(query, archive, output));
+      if (!hasExpiredSince(archive)) {
+        return answer;
+      }
+    } catch (RuntimeException e) {
+      if (!hasExpiredSince(archive)) {
+        throw e;
+      }
+    }
+    return encodeAnswer(query, stateMachine.getArchive());
+  }
+
+  private boolean hasExpiredSince(Archive archive) {
+    return stateMachine.getArchive().getState().getExpiredNumber()
+        != archive.getState().getExpiredNumber();
   }
 
   /** Waking another thread costs more than reading a few recent commits, which are in memory. */

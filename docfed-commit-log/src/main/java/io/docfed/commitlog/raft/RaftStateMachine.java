@@ -59,11 +59,11 @@ final class RaftStateMachine extends StateMachineAdapter {
   }
 
   /** This node's term as leader, from the moment that it had applied all earlier entries. */
-  record Leadership(long term, long startLogMillis, long startNanos) {
+  record Leadership(long term, long startLogMillis, long startNanos, int clockSpeed) {
     EntryTime readTime(long appliedNumber) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       return new EntryTime(
-          startLogMillis + elapsedMillis, System.currentTimeMillis(), appliedNumber);
+          startLogMillis + elapsedMillis * clockSpeed, System.currentTimeMillis(), appliedNumber);
     }
 
     Task createTask(long appliedNumber, byte[] command, @Nullable Proposal proposal) {
@@ -71,6 +71,9 @@ final class RaftStateMachine extends StateMachineAdapter {
       return new Task(ByteBuffer.wrap(entry), proposal, term);
     }
   }
+
+  /** Above 1, snapshots and captured changes expire that many times too early. Only for tests. */
+  private final int clockSpeed = Integer.getInteger("docfed.log.clockSpeed", 1);
 
   private final RocksKeyValueStore store;
   private final LogStateMachine stateMachine;
@@ -204,7 +207,7 @@ final class RaftStateMachine extends StateMachineAdapter {
   @Override
   public void onLeaderStart(long term) {
     LogState state = getArchive().getState();
-    Leadership started = new Leadership(term, state.getLogMillis(), System.nanoTime());
+    Leadership started = new Leadership(term, state.getLogMillis(), System.nanoTime(), clockSpeed);
     // Proposed before any client's command, so that the id precedes every commit.
     if (state.getIdentity().id() == 0) {
       Command command = new Command.AssignLogId(new SecureRandom().nextLong(1, Long.MAX_VALUE));

@@ -60,13 +60,19 @@ public final class Archive {
 
   /** Returns the record of an existing commit. */
   public CommitRecord readRecord(long number) {
+    CommitRecord record = findRecord(number);
+    checkState(record != null, "commit %s is missing from the archive", number);
+    return requireNonNull(record);
+  }
+
+  /** Returns null if the commit has been deleted. */
+  @Nullable CommitRecord findRecord(long number) {
     CommitRecord recent = recentCommits.findRecord(number);
     if (recent != null) {
       return recent;
     }
     byte[] bytes = store.get(Table.COMMITS.createKey(number));
-    checkState(bytes != null, "commit %s is missing from the archive", number);
-    return CommitRecord.decode(requireNonNull(bytes));
+    return bytes == null ? null : CommitRecord.decode(bytes);
   }
 
   /** Returns whether the log up to this state contains the position. */
@@ -75,9 +81,13 @@ public final class Archive {
     if (position.number() >= head.number()) {
       return position.number() == head.number() && position.matchesChecksum(head.checksum());
     }
-    return position.number() == 0
-        || (!state.isSkipped(position.number())
-            && position.matchesChecksum(readRecord(position.number()).position().checksum()));
+    if (position.number() == 0 || state.isSkipped(position.number())) {
+      return position.number() == 0;
+    }
+    CommitRecord record = findRecord(position.number());
+    return record == null
+        ? new ExpiredChecksums(store).matchesPosition(position)
+        : position.matchesChecksum(record.position().checksum());
   }
 
   /** Returns the numbers of the first limit commits above afterNumber at a shard, or at any. */
@@ -140,16 +150,22 @@ public final class Archive {
         : state.lastCommitByShard.getOrDefault(shardName, 0L);
   }
 
-  /** Returns each shard's last commit up to number. A shard without one may be omitted. */
+  /** Returns each shard's last commit up to number, or 0. The number must not have expired. */
   public Map<String, Long> resolveSnapshot(long number) {
     Map<String, Long> result = new HashMap<>();
     state.lastCommitByShard.forEach(
         (shardName, lastCommit) -> {
+          long expiredCommit = state.expiry.getOldestPosition(shardName);
           List<Long> found =
               lastCommit <= number
                   ? List.of(lastCommit)
-                  : scanNumbers(Table.SHARD_COMMITS.createKey(shardName), 0, number, true, 1);
-          found.forEach(commit -> result.put(shardName, commit));
+                  : scanNumbers(
+                      Table.SHARD_COMMITS.createKey(shardName),
+                      Math.min(expiredCommit, number),
+                      number,
+                      true,
+                      1);
+          result.put(shardName, found.isEmpty() ? expiredCommit : found.getFirst());
         });
     return result;
   }
@@ -172,9 +188,32 @@ public final class Archive {
         Math.max(
             readNumber(Table.DOCUMENT_HEADS.createKey(id)),
             getCaptures().findMinSnapshot(id, true, ""));
-    return lastNumber <= snapshot
-        ? lastNumber
-        : listHistory(id, snapshot + 1, 1).stream().findFirst().orElse(0L);
+    long version =
+        lastNumber <= snapshot
+            ? lastNumber
+            : listHistory(id, snapshot + 1, 1).stream().findFirst().orElse(0L);
+    // Read last, because a deletion moves the number there.
+    return state.expiry.number() == 0
+        ? version
+        : Math.max(version, readNumber(Table.EXPIRED_VERSIONS.createKey(id)));
+  }
+
+  /** Returns the last commit that the document's history no longer shows, or 0. */
+  long findExpiredVersion(DocumentId id) {
+    long bulkNumber =
+        getCaptures()
+            .listBulkCommits(id)
+            .filter(number -> number <= state.expiry.number())
+            .reduce(0L, Math::max);
+    return Math.max(bulkNumber, readNumber(Table.EXPIRED_VERSIONS.createKey(id)));
+  }
+
+  /** Returns the last commit that is known to be at least minAgeMillis old, or an expired one. */
+  long findAgedNumber(long minAgeMillis) {
+    byte[] end = Table.COMMIT_TIMES.createKey(Math.max(0, state.logMillis - minAgeMillis + 1));
+    return store.scanKeys(Table.COMMIT_TIMES.getStartKey(), end, true, 1).stream()
+        .map(this::readNumber)
+        .reduce(state.expiry.number(), Math::max);
   }
 
   /** Returns the commit number of amendmentId, or 0. */

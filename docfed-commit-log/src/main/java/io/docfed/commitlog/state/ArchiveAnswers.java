@@ -1,5 +1,7 @@
 package io.docfed.commitlog.state;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
@@ -15,6 +17,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -87,13 +90,13 @@ public final class ArchiveAnswers {
           output.writeBytes(archive.getCaptures().readEncodedCondition(sourceName, number));
       case Query.ChunkContent(ChangePart.Captured part) ->
           output.writeByteArray(archive.getCaptures().readChange(part));
-      case Query.History(DocumentId id, long beforeNumber, int limit) -> {
-        List<Long> numbers =
-            archive.listHistory(id, beforeNumber, Math.min(limit, MAX_HISTORY_RECORDS));
-        writeRecords(
-            loadRecords(archive, numbers, body -> archive.getCaptures().selectDocument(body, id)),
-            output);
+      case Query.History history -> writeRecords(loadHistory(archive, history), output);
+      case Query.ExpiryProgress(long minAgeMillis) -> {
+        output.writeVarLong(state.getExpiredNumber());
+        output.writeVarLong(archive.findAgedNumber(minAgeMillis));
       }
+      case Query.ExpiredVersion(DocumentId id) ->
+          output.writeVarLong(archive.findExpiredVersion(id));
       case Query.DocumentVersions(IdList ids, long snapshot) ->
           ids.forEach(id -> output.writeVarLong(archive.findVersion(id, snapshot)));
       case Query.ChunkContent(ChangePart part) -> {
@@ -117,14 +120,45 @@ public final class ArchiveAnswers {
     }
   }
 
+  /** Omits the expired captures, some of which may be partly deleted. */
+  private static List<byte[]> loadHistory(Archive archive, Query.History query) {
+    long beforeNumber = query.beforeNumber();
+    while (true) {
+      List<Long> numbers =
+          archive.listHistory(
+              query.id(), beforeNumber, Math.min(query.limit(), MAX_HISTORY_RECORDS));
+      Iterable<CommitRecord> retained =
+          Iterables.concat(Iterables.transform(numbers, number -> listIfRetained(archive, number)));
+      List<byte[]> encoded =
+          encodeRecords(retained, body -> archive.getCaptures().selectDocument(body, query.id()));
+      if (!encoded.isEmpty() || numbers.isEmpty()) {
+        return encoded;
+      }
+      beforeNumber = numbers.getLast();
+    }
+  }
+
+  private static List<CommitRecord> listIfRetained(Archive archive, long number) {
+    if (number > archive.getState().getExpiredNumber()) {
+      return List.of(archive.readRecord(number));
+    }
+    CommitRecord record = archive.findRecord(number);
+    return record == null || record.body() instanceof CommitRecord.BulkCapture
+        ? List.of()
+        : List.of(record);
+  }
+
   private static void writePage(Query.Commits query, Archive archive, ByteWriter output) {
     LogPosition head = archive.getState().getPosition();
     output.writeVarLong(head.number());
     output.writeVarLong(archive.getState().getHorizon());
     output.writeVarLong(archive.getState().getDefinitionVersion());
-    boolean containsPosition = archive.contains(query.after());
-    output.writeBoolean(containsPosition);
-    if (containsPosition) {
+    long oldestPosition = archive.getState().expiry.getOldestPosition(query.shardName());
+    output.writeVarLong(oldestPosition);
+    boolean canContinue =
+        query.after().number() >= oldestPosition && archive.contains(query.after());
+    output.writeBoolean(canContinue);
+    if (canContinue) {
       List<Long> numbers =
           archive.listCommits(query.shardName(), query.after().number(), MAX_PAGE_RECORDS);
       List<Long> selected =
@@ -174,10 +208,17 @@ public final class ArchiveAnswers {
 
   private static List<byte[]> loadRecords(
       Archive archive, List<Long> numbers, UnaryOperator<CommitRecord.Body> selector) {
+    return encodeRecords(Lists.transform(numbers, archive::readRecord), selector);
+  }
+
+  /** Reads no record after the one that fills the answer. */
+  private static List<byte[]> encodeRecords(
+      Iterable<CommitRecord> source, UnaryOperator<CommitRecord.Body> selector) {
     List<byte[]> records = new ArrayList<>();
     long byteCount = 0;
-    for (int i = 0; i < numbers.size() && byteCount < MAX_ANSWER_BYTES; i++) {
-      CommitRecord whole = archive.readRecord(numbers.get(i));
+    for (Iterator<CommitRecord> remaining = source.iterator();
+        byteCount < MAX_ANSWER_BYTES && remaining.hasNext(); ) {
+      CommitRecord whole = remaining.next();
       CommitRecord.Body body = selector.apply(whole.body());
       byte[] bytes = new CommitRecord(whole.position(), whole.wallMillis(), body).encode();
       byteCount += bytes.length;

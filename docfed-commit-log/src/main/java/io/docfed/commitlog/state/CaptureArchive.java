@@ -14,6 +14,8 @@ import io.docfed.commitlog.capture.LeaderTime;
 import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
@@ -168,8 +170,12 @@ final class CaptureArchive {
   }
 
   private DocumentWrite readWrite(ImportChunkId chunkId, DocumentId id) {
-    return DocumentWrite.readList(new ByteReader(requireNonNull(archive.findImportChunk(chunkId))))
-        .stream()
+    byte[] chunk = archive.findImportChunk(chunkId);
+    if (chunk == null) {
+      throw new DocfedException(
+          ErrorCode.SNAPSHOT_EXPIRED, chunkId + " has expired during the request");
+    }
+    return DocumentWrite.readList(new ByteReader(chunk)).stream()
         .filter(write -> write.documentId().equals(id))
         .findFirst()
         .orElseThrow();

@@ -167,7 +167,7 @@ final class CaptureTransition {
     if (checkedSnapshot == CaptureRequest.UNCHECKED) {
       return false;
     }
-    return checkedSnapshot < state.conflictBounds.forCreates()
+    return checkedSnapshot < Math.max(state.conflictBounds.forCreates(), state.expiry.number())
         || documents.stream()
             .filter(write -> write.info().kind() == AmendmentInfo.Kind.CREATE)
             .map(DocumentWrite::documentId)

@@ -30,6 +30,7 @@ public final class LogState {
   ConflictBounds conflictBounds = ConflictBounds.invalidateAll(0);
   Retention retention = Retention.INITIAL;
   CommitGaps gaps = CommitGaps.NONE;
+  Expiry expiry = Expiry.NONE;
   LogIdentity identity = new LogIdentity(0, 0);
   Map<String, Long> lastCommitByShard = Map.of();
   Map<String, CaptureState> captures = Map.of();
@@ -70,6 +71,11 @@ public final class LogState {
     return retention.expired().number();
   }
 
+  /** Returns the commit up to which captured changes have expired. */
+  public long getExpiredNumber() {
+    return expiry.number();
+  }
+
   public Map<String, Long> getLastCommitByShard() {
     return Collections.unmodifiableMap(lastCommitByShard);
   }
@@ -97,6 +103,7 @@ public final class LogState {
     copy.conflictBounds = conflictBounds;
     copy.retention = retention;
     copy.gaps = gaps;
+    copy.expiry = expiry;
     copy.identity = identity;
     copy.lastCommitByShard = lastCommitByShard;
     copy.captures = captures;
@@ -150,6 +157,8 @@ public final class LogState {
         lastDefinition.isEmpty()
             ? CommitLog.INITIAL_DEFINITION_VERSION
             : Table.getFirstNumber(lastDefinition.getFirst());
+    byte[] expiry = store.get(Table.EXPIRY.getStartKey());
+    state.expiry = expiry == null ? Expiry.NONE : Expiry.read(new ByteReader(expiry));
     Archive archive = new Archive(store, state);
     state.lastCommitByShard = archive.readTable(Table.SHARD_HEADS, Longs::fromByteArray);
     state.captures =

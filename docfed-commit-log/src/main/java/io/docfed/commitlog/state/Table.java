@@ -16,7 +16,7 @@ enum Table {
   STATE('S'),
   /** The {@link LogIdentity}. */
   IDENTITY('I'),
-  /** Commit number to {@link CommitRecord}. Kept permanently. */
+  /** Commit number to {@link CommitRecord}. Only captures are ever deleted. */
   COMMITS('C'),
   /** Shard name and commit number, for each commit that touched the shard. */
   SHARD_COMMITS('s'),
@@ -60,6 +60,14 @@ enum Table {
   UPLOADS('u'),
   /** Read snapshot to the index of the last entry that deleted one of its chunks. */
   CHUNK_DELETIONS('D'),
+  /** The {@link Expiry}. */
+  EXPIRY('E'),
+  /** Document id to its last captured change that has been deleted. */
+  EXPIRED_VERSIONS('V'),
+  /** See {@link ExpiredChecksums}. */
+  EXPIRED_CHECKSUMS('K'),
+  /** A time of the log's clock to the last commit that was visible then. */
+  COMMIT_TIMES('T'),
   /** Name to value. */
   METADATA('m'),
   /** Metadata version to the id of the conditional update that replaced it. */

@@ -79,6 +79,8 @@ final class Transition {
       case Command.Abort(String amendmentId) -> abortAmendment(amendmentId);
       case Command.PutMetadata entry -> putMetadata(entry);
       case Command.UpdateMetadata update -> updateMetadata(update);
+      case Command.ExpireChanges request ->
+          new ExpiryTransition(store, archive, state, writes).expireChanges(request);
       case Command.AssignLogId(long logId) -> assignLogId(logId);
       case Command.SkipNumbers(long lostNumber) -> skipNumbers(lostNumber);
     };
@@ -97,6 +99,9 @@ final class Transition {
 
   /** Writes the effect to the store, and returns the new state. */
   LogState commit() {
+    if (!state.expiry.equals(archive.getState().expiry)) {
+      put(Table.EXPIRY.getStartKey(), Codecs.encode(state.expiry::write));
+    }
     put(Table.STATE.getStartKey(), Codecs.encode(state::write));
     store.write(writes);
     return state;
@@ -238,6 +243,7 @@ final class Transition {
   }
 
   private long appendCaptured(CommitRecord.Body body) {
+    state.expiry = state.expiry.addShards(body.getShardNames());
     return switch (body) {
       case CommitRecord.Capture capture -> appendChanges(capture);
       case CommitRecord.Import load -> appendBulkChange(load);
@@ -382,6 +388,9 @@ final class Transition {
       put(epochKey, null);
     }
     if (expired.number() > previous.number()) {
+      if (!state.captures.isEmpty()) {
+        putNumber(Table.COMMIT_TIMES.createKey(expired.logMillis()), expired.number());
+      }
       byte[] from = Table.UPLOADS.createKey(previous.number());
       byte[] to = Table.UPLOADS.createKey(expired.number());
       for (byte[] key : store.scanKeys(from, to, false, Integer.MAX_VALUE)) {

@@ -270,10 +270,21 @@ final class ChangeReport {
     json.writeEndArray();
     json.writeObjectField("next_before", page.isEmpty() ? null : oldestVersion);
     if (mirrors != null) {
+      long expiredVersion = readExpiredVersion(id);
+      if (expiredVersion != 0) {
+        json.writeNumberField("owner_changes_expired_through", expiredVersion);
+      }
       FreshnessJson.writeFields(json, context.federation().listLiveSources(), mirrors);
     }
     json.writeEndObject();
     json.flush();
+  }
+
+  /** Call this after reading the commits, which may then lack none above the result. */
+  private long readExpiredVersion(DocumentId id) {
+    return context.federation().listLiveSources().isEmpty()
+        ? 0
+        : context.log().getExpiry().readExpiredVersion(id, Deadline.createUnlimited());
   }
 
   private interface PageReader {
@@ -319,7 +330,12 @@ final class ChangeReport {
       List<Commit.Amendment> commits;
       do {
         commits = readCommits(id, undoneVersion, Math.max(limit, MIN_SCANNED_COMMITS));
+        long expiredVersion = readExpiredVersion(id);
         for (Commit.Amendment commit : commits) {
+          if (page.size() < limit && commit.getNumber() < expiredVersion) {
+            // An owner's change of the header may be missing above this commit.
+            resetHeader();
+          }
           if (page.size() < limit && undoCommit(commit) && commit.getNumber() < beforeVersion) {
             page.add(commit);
           }

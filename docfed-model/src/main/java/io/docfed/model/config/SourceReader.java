@@ -36,6 +36,7 @@ final class SourceReader {
     "read_only",
     "max_staleness",
     "amendments",
+    "history_retention",
     "allow_copies",
     "shards",
     "replicas",
@@ -44,6 +45,7 @@ final class SourceReader {
 
   private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_-]{0,47}");
   private static final Duration DEFAULT_MAX_STALENESS = Duration.ofSeconds(5);
+  private static final Duration DEFAULT_HISTORY_RETENTION = Duration.ofHours(24);
 
   private final Schema schema;
   private final ConfigNode entry;
@@ -139,7 +141,7 @@ final class SourceReader {
 
   private @Nullable CaptureConfig readCapture(SourceMode mode, StoreConfig store) {
     if (mode != SourceMode.LIVE) {
-      for (String key : List.of("max_staleness", "amendments")) {
+      for (String key : List.of("max_staleness", "amendments", "history_retention")) {
         if (entry.find(key).isPresent()) {
           throw entry.get(key).createError("applies only to a source with mode: live");
         }
@@ -157,7 +159,8 @@ final class SourceReader {
     return new CaptureConfig(
         new StoreConfig(store.type(), List.of(), List.of(), store.options()),
         find("max_staleness").map(ConfigNode::asDuration).orElse(DEFAULT_MAX_STALENESS),
-        find("amendments").map(ConfigNode::asBoolean).orElse(false));
+        find("amendments").map(ConfigNode::asBoolean).orElse(false),
+        find("history_retention").map(ConfigNode::asDuration).orElse(DEFAULT_HISTORY_RETENTION));
   }
 
   private Optional<ConfigNode> find(String key) {

@@ -102,6 +102,9 @@ public final class SourceMethods {
   /** An {@link OwnerCall} to a replica of a live source's first shard. */
   public static final int CALL_OWNER_DATABASE = 181;
 
+  /** Response: the last commit that a ready node has applied, once its store holds that durably. */
+  public static final int SYNC_POSITION = 190;
+
   private SourceMethods() {}
 
   /** Returns whether the method stages changes, or depends on the rows that they may have. */

@@ -3,6 +3,7 @@ package io.docfed.view.follow;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
+import io.docfed.commitlog.CommitsExpiredException;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
@@ -173,6 +174,12 @@ public final class ViewFollower {
         recordCurrent();
       }
       horizon = page.horizon();
+    } catch (CommitsExpiredException e) {
+      trackedPosition = null;
+      slices.stream()
+          .filter(slice -> slice.getState().position().number() < e.getOldestPosition())
+          .forEach(slice -> slice.discard(String.valueOf(e.getMessage())));
+      throw e;
     } catch (LogDivergedException e) {
       trackedPosition = null;
       slices.forEach(slice -> slice.discard(String.valueOf(e.getMessage())));

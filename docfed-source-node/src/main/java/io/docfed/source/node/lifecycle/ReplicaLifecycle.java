@@ -1,6 +1,7 @@
 package io.docfed.source.node.lifecycle;
 
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.CommitsExpiredException;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -167,6 +168,12 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
 
   private ReplicaEvent classifyFailure(DocfedException failure) {
     String message = String.valueOf(failure.getMessage());
+    if (failure instanceof CommitsExpiredException expired) {
+      return new ReplicaEvent.CopyNeeded(
+          expired.getOldestPosition(),
+          "changed up to commit %d, which the commit log no longer has"
+              .formatted(expired.getOldestPosition()));
+    }
     if (failure instanceof LogDivergedException) {
       applier.recordFailure(failure);
       return new ReplicaEvent.LogDiverged(

@@ -82,6 +82,7 @@ public final class TransferService implements AutoCloseable {
     addRespondingRoute(routes, SourceMethods.FINISH_IMPORT, this::finishImport);
     routes.addInline(SourceMethods.RENEW_IMPORT, this::renewImport);
     addRoute(routes, SourceMethods.DISCARD_IMPORT, this::discardImport);
+    addRespondingRoute(routes, SourceMethods.SYNC_POSITION, this::syncPosition);
     addRoute(routes, SourceMethods.EXPORT, this::export);
     addRoute(routes, SourceMethods.COPY_FILES, this::sendFiles);
     fileSender.addRoutes(routes);
@@ -230,6 +231,17 @@ public final class TransferService implements AutoCloseable {
       data.imports.renewLease(new ByteReader(call.getPayload()).readString());
     }
     call.respond(new byte[0]);
+  }
+
+  private void syncPosition(ServerCall call) {
+    long position =
+        storage.call(
+            data -> {
+              long applied = data.readLogPosition().number();
+              data.store.sync();
+              return applied;
+            });
+    call.respond(Longs.toByteArray(position));
   }
 
   private void discardImport(ServerCall call) {

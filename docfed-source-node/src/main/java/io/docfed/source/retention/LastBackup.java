@@ -1,0 +1,40 @@
+package io.docfed.source.retention;
+
+import io.docfed.commitlog.CommitLog;
+import io.docfed.model.Deadline;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The newest complete backup, as the commit log's metadata records it. */
+public record LastBackup(long snapshot, Set<String> shardNames) {
+  public static final LastBackup NONE = new LastBackup(0, Set.of());
+
+  private static final String KEY = "last-backup";
+
+  public static LastBackup read(Map<String, byte[]> metadata) {
+    byte[] encoded = metadata.get(KEY);
+    if (encoded == null) {
+      return NONE;
+    }
+    ByteReader input = new ByteReader(encoded);
+    return new LastBackup(
+        input.readVarLong(), Set.copyOf(Codecs.readList(input, ByteReader::readString)));
+  }
+
+  /** Lets the log expire changes up to this backup, unless it has a newer one. */
+  public void writeTo(CommitLog log, Deadline deadline) {
+    ByteWriter output = new ByteWriter();
+    output.writeVarLong(snapshot);
+    Codecs.writeList(output, shardNames, (name, _) -> output.writeString(name));
+    log.updateMetadata(
+        metadata ->
+            read(metadata).snapshot > snapshot
+                ? Map.of()
+                : Map.of(KEY, Optional.of(output.toByteArray())),
+        deadline);
+  }
+}

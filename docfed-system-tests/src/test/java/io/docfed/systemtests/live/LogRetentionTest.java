@@ -1,0 +1,95 @@
+package io.docfed.systemtests.live;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.ClusterConnection;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Shard;
+import io.docfed.rpc.Topology;
+import io.docfed.source.retention.LastBackup;
+import io.docfed.source.retention.LogRetention;
+import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.Polling;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class LogRetentionTest {
+  private static final String CLOCK_SPEED_PROPERTY = "docfed.log.clockSpeed";
+
+  @Test
+  void logExpiresWhatReplicasAndTheBackupHoldAndAnEmptyReplicaCopiesItsPeer() throws Exception {
+    try (LiveCluster cluster = startWithFastLogClock();
+        ClusterConnection connection =
+            new ClusterConnection(
+                ClusterConfig.load(cluster.federation().getClusterFile().path()))) {
+      ClusterConfig config = connection.getConfig();
+      CommitLog log =
+          CommitLogs.connectAsFollower(
+              config.federation(), config.getTopology(), connection.getTransport());
+      LogRetention retention =
+          new LogRetention(
+              config.federation(), config.getTopology(), log, connection.getTransport());
+      Deadline deadline = Deadline.createUnlimited();
+      JsonNode note =
+          Json.parse("{\"upsert\": {\"notes\": [{\"number\": 1, \"text\": \"call\"}]}}");
+      cluster.getClient().sendAmendment("orders", 1, note).requireSuccess();
+      cluster.execute("stock", "UPDATE lines SET quantity = quantity + 1");
+      cluster.assertMirrorsEqualDatabases();
+      waitUntilObstacle(retention, "has one replica and no backup");
+      retention.expireChanges(deadline);
+      assertThat(retention.createPlan(deadline).expiredNumber()).isZero();
+
+      long backupSnapshot = log.readSnapshot(deadline).number();
+      new LastBackup(
+              backupSnapshot,
+              Set.copyOf(Lists.transform(config.federation().getShards(), Shard::getName)))
+          .writeTo(log, deadline);
+      cluster.execute("south", "UPDATE orders SET total = 7");
+      waitUntilObstacle(retention, "the last backup is at snapshot " + backupSnapshot);
+      retention.expireChanges(deadline);
+      assertThat(retention.createPlan(deadline).expiredNumber()).isEqualTo(backupSnapshot);
+      JsonNode history =
+          cluster.getClient().sendGet("/v1/documents/orders/1/history").requireSuccess();
+      assertThat(history.path("amendments").findValuesAsText("user")).containsExactly("admin");
+      assertThat(history.path("owner_changes_expired_through").asLong()).isPositive();
+
+      List<Topology.Node> replicas = config.getTopology().getReplicas("north", 0);
+      cluster.federation().eraseNode(replicas.getFirst().name());
+      cluster.federation().startStoppedSources();
+      cluster.federation().stopNode(replicas.getLast().name());
+      cluster.assertMirrorsEqualDatabases();
+
+      cluster.federation().stopSource("north");
+      waitUntilObstacle(retention, "is not ready");
+    }
+  }
+
+  private static LiveCluster startWithFastLogClock() throws Exception {
+    OrderDatabases databases = OrderDatabases.start();
+    ObjectNode definition = databases.createFederation();
+    OrderDatabases.NAMES.forEach(
+        name -> definition.withObject("/sources/" + name).put("history_retention", "1s"));
+    System.setProperty(CLOCK_SPEED_PROPERTY, "100");
+    try {
+      return LiveCluster.start(databases, definition);
+    } finally {
+      System.clearProperty(CLOCK_SPEED_PROPERTY);
+    }
+  }
+
+  private static void waitUntilObstacle(LogRetention retention, String expectedText) {
+    Polling.waitUntilNoFailure(
+        expectedText,
+        () -> {
+          LogRetention.Plan plan = retention.createPlan(Deadline.createUnlimited());
+          return plan.limit().obstacle().contains(expectedText) ? null : plan.toString();
+        });
+  }
+}
