@@ -113,7 +113,10 @@ final class LogProcesses implements AutoCloseable {
   }
 
   void sendSignal(int index, String signal) throws IOException, InterruptedException {
-    assertThat(processes[index].isAlive()).as("node %d is alive: %s", index, processes[index]).isTrue(); String command = "kill -" + signal + " " + processes[index].pid();
+    assertThat(processes[index].isAlive())
+        .as("node %d is alive: %s", index, processes[index])
+        .isTrue();
+    String command = "kill -" + signal + " " + processes[index].pid();
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
     // On a busy machine, threads continue to run briefly after the signal was sent.
     TestLogCluster.waitUntil(() -> !signal.equals("STOP") || isStopped(processes[index]));

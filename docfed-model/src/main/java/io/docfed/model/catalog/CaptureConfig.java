@@ -11,4 +11,7 @@ import java.time.Duration;
  * @param historyRetention how long the commit log keeps the captured changes, at least
  */
 public record CaptureConfig(
-    StoreConfig database, Duration maxStaleness, boolean allowsAmendments, Duration historyRetention) {}
+    StoreConfig database,
+    Duration maxStaleness,
+    boolean allowsAmendments,
+    Duration historyRetention) {}

@@ -104,7 +104,11 @@ public record Source(
         capture == null ? database : store,
         capture == null
             ? null
-            : new CaptureConfig(database, capture.maxStaleness(), capture.allowsAmendments(), capture.historyRetention()));
+            : new CaptureConfig(
+                database,
+                capture.maxStaleness(),
+                capture.allowsAmendments(),
+                capture.historyRetention()));
   }
 
   public Source withViews(List<FragmentView> newViews) {

@@ -1,0 +1,35 @@
+# Replacing a failed leader
+
+## Problem
+
+A fault of the log's leader held every search for 0.5 to 1.4 s, against a target of 200 ms. Raft's election timeout is 400 to 650 ms. A follower's poll also stayed at a paused leader for 650 ms, so a source could lack a commit for that long after the election.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Read without a leader, from a majority's applied state | Not built. Under steady writes, one follower nearly always holds an entry that may have been acknowledged, and only an election decides it. |
+| Leases | They make a read depend on clocks. |
+| An election timeout of 100 ms | Not built. JRaft's leader steps down by the same timeout, so a starved follower would depose a healthy leader. |
+| **A failure detector beside Raft's timers** | Chosen. |
+
+A follower pings its leader after 25 ms without an append. If the ping is refused, or unanswered for 50 ms, it lets the leader's lease expire and starts a pre-vote, in the order of names and 15 ms apart. A majority must agree, and a wrong suspicion costs one election. No read depends on it. The 50 ms grow with recent round trips and late wake-ups, and the detector yields to Raft's timers once [elections keep failing](log-recovery.md#elections-that-never-end).
+
+A client that learns of a new leader resends its pending calls at once. A source or a view whose request waits for a commit asks for the leader every 15 ms until a page arrives. An idle one pays nothing.
+
+## Measurements
+
+`CommitLogBenchmark failover`: three processes and a client that reads and commits without pause, on 4 cores of a shared machine. Each row has the slowest read of each of 8 faults, in ms.
+
+| build | load average | leader paused | leader killed |
+|---|--:|---|---|
+| before | 20 to 50 | 464 to 846, median 677 | 522 to 968, median 566 |
+| first detector | 20 to 50 | 138 to 345, median 303 | 76 to 565, median 109 |
+| final | 100 to 140 | 112 to 160, median 127 | 119 to 635, median 213 |
+| final | 95 to 155 | 105 to 210, median 133 | 81 to 301, median 105 |
+
+The first detector had two faults. It added the longest recent delay to its timeout, so a member that had itself been paused was slow to suspect for many seconds; one delay now adds at most 20 ms. And in 2 of 8 kills the failover took Raft's whole vote timeout, probably because both pre-votes crossed and split the vote; a member now refuses an equal pre-vote that crosses its own, if its own name is first.
+
+## Overlapping reads
+
+A caller waited for the read in flight and then for its own: 1.5 round trips on average. Now one more read may be in flight for each 0.7 ms of the shortest recent round trip, up to four. On loopback nothing changes. The gain on a real link was not measured.
