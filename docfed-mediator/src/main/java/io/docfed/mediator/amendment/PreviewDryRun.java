@@ -60,7 +60,9 @@ final class PreviewDryRun implements ChangeRouter.Sink {
     // A new row has no hidden values, unless it moves, and then its old copy is counted.
     if (before != null) {
       hiddenTextCount +=
-          fields.stream().filter(field -> field.type().isText() && !guard.isVisible(field)).count();
+          fields.stream()
+              .filter(field -> field.type().isStoredAsText() && !guard.isVisible(field))
+              .count();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.docfed.mediator.load;
 
+import com.google.common.base.CharMatcher;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.DataType;
@@ -22,6 +23,9 @@ record CsvValues(
     @Nullable ZoneId timeZone,
     CsvDialect dialect,
     boolean mayBeExport) {
+  private static final DataType WIDEST_FRACTION =
+      DataType.decimal(DataType.MAX_STORED_PRECISION, DataType.MAX_STORED_PRECISION);
+
   /** Matches text that has backslashes, all of which are escapes of COPY's text format. */
   private static final Pattern ESCAPED_TEXT =
       Pattern.compile("(?:[^\\\\]*+\\\\[\\\\bfnrtv])++[^\\\\]*+");
@@ -32,17 +36,39 @@ record CsvValues(
     if (cell == null || (cell.isEmpty() && isQuotedEmptyNull(field))) {
       return null;
     }
+    if (type.isArray()) {
+      DataType elementType = type.elementType();
+      return ValueParser.parseArray(
+          field.name(),
+          type,
+          parseText(field.name(), cell),
+          element ->
+              ValueParser.parse(
+                  field.name(),
+                  elementType,
+                  elementType.isTimestamp()
+                      ? normalizeTimestamp(field.name(), element.strip())
+                      : element));
+    }
     return ValueParser.parse(
         field.name(),
         type,
         switch (type.kind()) {
-          case VARCHAR -> parseText(field.name(), cell);
+          case VARCHAR, JSON -> parseText(field.name(), cell);
           case BOOLEAN -> cell;
           case INTEGER, BIGINT, DECIMAL -> normalizeNumber(field.name(), type, cell);
+          case DOUBLE -> normalizeDouble(field.name(), cell.strip());
           case DATE -> dates.normalizeDate(field.name(), cell.strip());
           case TIMESTAMP -> normalizeTimestamp(field.name(), cell.strip());
           default -> throw type.createNotStoredError();
         });
+  }
+
+  /** Only a number without an exponent can have a regional notation. */
+  private String normalizeDouble(String name, String cell) {
+    return CharMatcher.anyOf("eEnN").matchesAnyOf(cell)
+        ? cell
+        : normalizeNumber(name, WIDEST_FRACTION, cell);
   }
 
   private String normalizeTimestamp(String name, String cell) {

@@ -10,6 +10,7 @@ import io.docfed.model.expression.Interpreter;
 import io.docfed.model.expression.RowValue;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.expression.UnknownValue;
+import io.docfed.model.value.JsonbValue;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -73,7 +74,10 @@ public record RowEvaluator(
           boolean hasKeys = true;
           for (int i = 0; i < tuple.length && hasKeys; i++) {
             Object value = evaluate(expressions.get(i));
-            if (value instanceof String || value instanceof RowValue || value instanceof List) {
+            if (value instanceof String
+                || value instanceof RowValue
+                || value instanceof List
+                || value instanceof JsonbValue) {
               reserveTextBytes(SqlValues.estimateBytes(value));
             }
             tuple[i] = value;

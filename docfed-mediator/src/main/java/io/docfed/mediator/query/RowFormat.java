@@ -14,6 +14,7 @@ import io.docfed.model.json.JsonValues;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
+import io.docfed.model.value.JsonbValue;
 import io.docfed.planner.logical.OutputColumn;
 import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.sql.AnalyzedStatement;
@@ -107,6 +108,10 @@ final class RowFormat {
   private static void writeScalar(ByteWriter output, Object value, boolean numbersAsStrings) {
     if (value instanceof List<?> elements) {
       writeArray(output, elements, numbersAsStrings);
+      return;
+    }
+    if (value instanceof JsonbValue json) {
+      JsonValues.writeStoredValue(output, DataType.JSON, json.toString(), numbersAsStrings);
       return;
     }
     boolean isInexact = value instanceof Double || value instanceof Float;

@@ -54,13 +54,15 @@ record ScanOrder(Order order, int sortedKeyCount, boolean separatesDocuments) {
     // The reader holds a fixed number of sort values, which bounds its memory only if they are
     // short.
     if (!(firstKey instanceof HeaderField(Field field))
-        || field.type().isText()
+        || field.type().isStoredAsText()
         || (field.mayReadAsNull() && first.nullsFirst() != first.descending())) {
       return UNSORTED;
     }
     Order order = new Order(field, first.descending());
     SortKey second = keys.get(1);
-    if (second.descending()
+    // The scan orders -0 before 0, although they tie.
+    if (field.type().hasStoredEquality()
+        && second.descending()
         && PlanOptimizer.resolveSlot(second.expression(), plan.groupings()) instanceof Identity) {
       return new ScanOrder(order, countItemKeys(plan, 2), true);
     }

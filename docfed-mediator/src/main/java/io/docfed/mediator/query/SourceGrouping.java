@@ -129,13 +129,23 @@ final class SourceGrouping {
     return Iterators.transform(table.finish(), this::combinePartials);
   }
 
+  /** Returns whether a view can compute the aggregate on the type's stored values. */
+  private static boolean acceptsStoredValues(AggregateFunction function, DataType type) {
+    return function == AggregateFunction.SUM
+        ? type.isExactNumeric()
+        : function == AggregateFunction.COUNT || !type.isStructured();
+  }
+
   /** A partial answer omits an unknown argument, but keeps the rest of its row. */
   private static @Nullable SourceGrouping tryAggregateHeaders(
       Expression filter, Grouping grouping, DocumentReader reader, boolean allowPartial) {
     List<HeaderAggregation.Aggregate> aggregates = new ArrayList<>();
     for (Grouping.Aggregate partial : listPartials(grouping)) {
       Field field = partial.argument() instanceof HeaderField header ? header.field() : null;
-      if (!partial.isRowCount() && (field == null || allowPartial)) {
+      if (!partial.isRowCount()
+          && (field == null
+              || allowPartial
+              || !acceptsStoredValues(partial.function(), field.type()))) {
         return null;
       }
       aggregates.add(new HeaderAggregation.Aggregate(partial.function(), field));

@@ -78,7 +78,8 @@ final class StatementBinder {
       return statement.query();
     }
     for (int i = 0; i < slots.length; i++) {
-      if (slots[i] instanceof List<?> elements) {
+      if (slots[i] instanceof List<?> elements
+          && !statement.analysis().slots().get(i).elementTypes().isEmpty()) {
         slots[i] = null;
         collectSet(
             i, elements.stream().map(Collections::<@Nullable Object>singletonList).iterator());

@@ -36,7 +36,9 @@ public record Capabilities(
                 Collectors.toUnmodifiableMap(
                     field -> field, _ -> Set.of(FieldFilter.Operator.values()))),
         fields.stream()
-            .filter(field -> field.isHeaderField() && !field.nullable() && !field.type().isText())
+            .filter(
+                field ->
+                    field.isHeaderField() && !field.nullable() && !field.type().isStoredAsText())
             .collect(Collectors.toUnmodifiableSet()),
         true,
         true,

@@ -59,6 +59,9 @@ final class ConditionParser {
   }
 
   private FieldFilter parseCondition(Field field) {
+    if (!field.type().hasStoredEquality()) {
+      throw node.createError(field + " is " + field.type() + ", by which a view cannot select");
+    }
     String operator = nextToken().toUpperCase(Locale.ROOT);
     return switch (operator) {
       case "=" -> FieldFilter.In.of(field, parseValue(field));

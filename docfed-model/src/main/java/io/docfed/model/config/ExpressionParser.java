@@ -79,8 +79,8 @@ final class ExpressionParser {
 
   private Field parseSummedField() {
     Field field = parser.parseField(names);
-    if (field.isHeaderField() || !field.type().isNumeric()) {
-      throw node.createError(field + " must be a numeric field of a collection");
+    if (field.isHeaderField() || !field.type().isExactNumeric()) {
+      throw node.createError(field + " must be a numeric field of a collection, and not DOUBLE");
     }
     return field;
   }

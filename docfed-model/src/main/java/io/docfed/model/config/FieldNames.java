@@ -40,4 +40,15 @@ record FieldNames(Schema schema, List<Field> fields) {
     }
     return matches.getFirst();
   }
+
+  /**
+   * Throws if one of the fields, which the node lists, has no filters that an index could serve.
+   */
+  static void checkIndexable(List<Field> fields, ConfigNode node) {
+    for (Field field : fields) {
+      if (field.type().isStructured()) {
+        throw node.createError(field + " is " + field.type() + ", which cannot be indexed");
+      }
+    }
+  }
 }

@@ -29,6 +29,10 @@ final class SchemaReader {
               DataType.INTEGER,
               "BIGINT",
               DataType.BIGINT,
+              "DOUBLE",
+              DataType.DOUBLE,
+              "JSON",
+              DataType.JSON,
               "VARCHAR",
               DataType.VARCHAR,
               "DATE",
@@ -147,6 +151,11 @@ final class SchemaReader {
       throw key.getValue()
           .createError("the first field of a collection is its key, and cannot be nullable");
     }
+    if (!readType(key.getValue()).hasStoredEquality()) {
+      throw key.getValue()
+          .createError(
+              "the first field of a collection is its key, and cannot be DOUBLE, JSON or an array");
+    }
   }
 
   private static void addFields(
@@ -183,6 +192,18 @@ final class SchemaReader {
 
   private static DataType readType(ConfigNode node) {
     String text = node.asString().replaceAll("\\s|\\?$", "").toUpperCase(Locale.ROOT);
+    if (!text.endsWith("[]")) {
+      return parseScalarType(node, text);
+    }
+    DataType elementType = parseScalarType(node, text.substring(0, text.length() - "[]".length()));
+    if (elementType.isStructured()) {
+      throw node.createError(
+          "an array cannot have JSON elements; use JSON, which can hold an array");
+    }
+    return DataType.storedArrayOf(elementType);
+  }
+
+  private static DataType parseScalarType(ConfigNode node, String text) {
     DataType simpleType = SIMPLE_TYPES.get(text);
     if (simpleType != null) {
       return simpleType;
@@ -193,7 +214,8 @@ final class SchemaReader {
           "unknown type \""
               + node.asString()
               + "\"; expected DECIMAL(precision,scale) or one of "
-              + SIMPLE_TYPES.keySet());
+              + SIMPLE_TYPES.keySet()
+              + ", followed by [] for an array");
     }
     int precision = Integer.parseInt(decimal.group(1));
     int scale = decimal.group(2) == null ? 0 : Integer.parseInt(decimal.group(2));

@@ -181,8 +181,9 @@ final class SourceReader {
     for (FieldFilter.Operator operator : FieldFilter.Operator.values()) {
       for (ConfigNode name : node.getList(operator.name().toLowerCase(Locale.ROOT))) {
         Field field = names.resolve(name);
-        if (operator != FieldFilter.Operator.EQUALITY
-            && field.type().isText() != (operator == FieldFilter.Operator.PREFIX)) {
+        if (field.type().isStructured()
+            || (operator != FieldFilter.Operator.EQUALITY
+                && field.type().isText() != (operator == FieldFilter.Operator.PREFIX))) {
           throw name.createError(
               field
                   + " is "
@@ -233,6 +234,7 @@ final class SourceReader {
       if (fields.size() < 2 || fields.stream().map(Field::fragmentIndex).distinct().count() > 1) {
         throw index.createError("expected a list of two or more fields of one fragment");
       }
+      FieldNames.checkIndexable(fields, index);
       indexes.add(fields);
     }
     return new StoreConfig(
@@ -242,8 +244,8 @@ final class SourceReader {
             resolveAll(
                 node.getList("stored_sums"),
                 names,
-                field -> !field.isHeaderField() && field.type().isNumeric(),
-                "a numeric field of a collection")),
+                field -> !field.isHeaderField() && field.type().isExactNumeric(),
+                "a numeric field of a collection, and not DOUBLE")),
         node.find("options").map(ConfigNode::toPlainMap).orElse(Map.of()));
   }
 

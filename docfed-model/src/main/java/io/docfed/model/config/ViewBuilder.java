@@ -226,7 +226,7 @@ final class ViewBuilder {
       if (prefixFields.contains(field)) {
         operators.add(FieldFilter.Operator.PREFIX);
       }
-      if (!field.type().isText() && field.index() > 0) {
+      if (!field.type().isStoredAsText() && field.index() > 0) {
         operators.add(FieldFilter.Operator.RANGE);
       }
       if (!operators.isEmpty()) {

@@ -215,6 +215,7 @@ final class ViewCatalogReader {
         if (fields.stream().map(Field::fragmentIndex).distinct().count() != 1) {
           throw index.createError("expected a field, or a list of fields of one fragment");
         }
+        FieldNames.checkIndexable(fields, index);
         builder.addIndex(fields);
       }
     }

@@ -3,6 +3,7 @@ package io.docfed.model.expression;
 import io.docfed.model.DocfedException;
 import io.docfed.model.SqlState;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.value.JsonbValue;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
@@ -111,7 +112,10 @@ public final class Accumulator {
   public long estimateVariableBytes() {
     return state instanceof CollectedRows rows
         ? rows.estimateBytes()
-        : state instanceof String || state instanceof List || state instanceof RowValue
+        : state instanceof String
+                || state instanceof List
+                || state instanceof RowValue
+                || state instanceof JsonbValue
             ? SqlValues.estimateBytes(state)
             : 0;
   }

@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of one-dimensional arrays, whose SQL value is a List. */
@@ -31,6 +34,21 @@ final class ArrayFunctions {
     return elements.stream()
         .<@Nullable Object>map(element -> element == null ? null : SqlValues.cast(element, type))
         .toList();
+  }
+
+  /** NULL equals no element. */
+  static boolean containsAll(List<?> elements, List<?> expected) {
+    return expected.stream().allMatch(createMembershipTest(elements));
+  }
+
+  static boolean containsAny(List<?> elements, List<?> candidates) {
+    return candidates.stream().anyMatch(createMembershipTest(elements));
+  }
+
+  private static Predicate<@Nullable Object> createMembershipTest(List<?> elements) {
+    Set<@Nullable Object> members = new TreeSet<>(SqlValues::compare);
+    members.addAll(elements);
+    return element -> element != null && members.contains(element);
   }
 
   static String formatElement(Object element) {

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses and formats the text of a one-dimensional array, such as {@code {a,"b c",NULL}}. */
 public final class ArrayText {
-  private static final CharMatcher SPECIAL =
-      CharMatcher.anyOf("{},\"\\").or(CharMatcher.whitespace());
+  /** PostgreSQL does not quote other spaces. */
+  private static final CharMatcher SPACE = CharMatcher.anyOf(" \t\n\r\u000B\f");
+
+  private static final CharMatcher SPECIAL = CharMatcher.anyOf("{},\"\\").or(SPACE);
 
   private final String text;
   private int index = 1;
@@ -65,7 +67,7 @@ public final class ArrayText {
       index += isEscape ? 1 : 0;
       check(index < text.length() - 1);
       element.append(peek());
-      if (isQuoted || isEscape || !Character.isWhitespace(peek())) {
+      if (isQuoted || isEscape || !SPACE.matches(peek())) {
         retainedLength = element.length();
       }
       index++;
@@ -80,7 +82,7 @@ public final class ArrayText {
   }
 
   private void skipSpaces() {
-    while (Character.isWhitespace(peek())) {
+    while (SPACE.matches(peek())) {
       index++;
     }
   }

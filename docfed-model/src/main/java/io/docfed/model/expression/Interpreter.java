@@ -18,6 +18,7 @@ import io.docfed.model.expression.Expression.Not;
 import io.docfed.model.expression.Expression.Or;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.schema.Field;
+import io.docfed.model.value.JsonbValue;
 import io.docfed.model.value.Row;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -322,9 +323,11 @@ public final class Interpreter {
   }
 
   /** Counts the work that depends on the size of a computed value, and returns the value. */
-  private static Object countResult(Object result, EvaluationContext context) {
+  private static @Nullable Object countResult(@Nullable Object result, EvaluationContext context) {
     if (result instanceof String text) {
       context.getMeter().addWork(4L * text.length());
+    } else if (result instanceof JsonbValue || result instanceof List) {
+      context.getMeter().addWork(SqlValues.estimateBytes(result));
     } else if (result instanceof BigDecimal number) {
       context.getMeter().addWork((long) WORK_PER_DIGIT * number.precision());
     }

@@ -107,5 +107,20 @@ public enum ScalarFunction {
    */
   MATCH_WORDS,
   SIMILARITY,
-  LEVENSHTEIN
+  LEVENSHTEIN,
+  /** Whether the first array has every element of the second. */
+  ARRAY_CONTAINS,
+  ARRAY_OVERLAPS,
+  /** Arguments are JSON, and a key, an index or a path. */
+  JSON_MEMBER,
+  /** Returns a JSON string without quotes, NULL for a JSON null, and otherwise the JSON text. */
+  JSON_TEXT,
+  JSON_CONTAINS,
+  JSON_HAS_KEY,
+  /** Arguments are JSON and an array of keys. Likewise JSON_HAS_ALL_KEYS. */
+  JSON_HAS_ANY_KEY,
+  JSON_HAS_ALL_KEYS,
+  JSON_TYPEOF,
+  /** Converts a JSON array to an array. The second argument says whether JSON_TEXT is applied. */
+  JSON_ELEMENTS
 }

@@ -3,6 +3,7 @@ package io.docfed.model.expression;
 import io.docfed.model.SqlState;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.value.JsonbValue;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
@@ -30,6 +31,7 @@ public final class SqlValueCodec {
   private static final int ARRAY = 11;
   private static final int ROW = 12;
   private static final int FAILED = 13;
+  private static final int JSON = 14;
 
   private SqlValueCodec() {}
 
@@ -66,6 +68,10 @@ public final class SqlValueCodec {
       case BigDecimal number -> {
         writeLong(output, DECIMAL, number.scale());
         output.writeByteArray(number.unscaledValue().toByteArray());
+      }
+      case JsonbValue json -> {
+        output.writeByte(JSON);
+        output.writeString(json.toString());
       }
       case Boolean flag -> writeLong(output, BOOLEAN, flag ? 1 : 0);
       case LocalDate date -> writeLong(output, DATE, date.toEpochDay());
@@ -108,6 +114,7 @@ public final class SqlValueCodec {
       case NULL -> null;
       case INTEGER -> input.readSignedVarLong();
       case TEXT -> input.readString();
+      case JSON -> JsonbValue.fromStoredValue(input.readString());
       case DECIMAL -> {
         int scale = readInt(input);
         yield new BigDecimal(new BigInteger(input.readByteArray()), scale);

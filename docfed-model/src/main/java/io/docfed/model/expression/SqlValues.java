@@ -6,6 +6,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.SqlState;
 import io.docfed.model.StatementException;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.value.JsonbValue;
 import io.docfed.model.value.Values;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -38,6 +39,7 @@ public final class SqlValues {
           FloatingPoint.isInstance(left) || FloatingPoint.isInstance(right)
               ? FloatingPoint.compare(number.doubleValue(), ((Number) right).doubleValue())
               : Arithmetic.toDecimal(left).compareTo(Arithmetic.toDecimal(right));
+      case JsonbValue json -> JsonbFunctions.compare(json, (JsonbValue) right);
       case Interval interval -> interval.compareTo((Interval) right);
       case RowValue row -> row.compareTo((RowValue) right);
       case Boolean value -> value.compareTo((Boolean) right);
@@ -54,6 +56,7 @@ public final class SqlValues {
       case Double number -> number + 0.0;
       case Float number -> number + 0.0f;
       case Interval interval -> interval.getSpan();
+      case JsonbValue json -> JsonbFunctions.toHashKey(json.getRoot());
       case RowValue row -> row.values().stream().map(SqlValues::toHashKey).toList();
       case List<?> elements -> elements.stream().map(SqlValues::toHashKey).toList();
       case null, default -> value;
@@ -66,6 +69,8 @@ public final class SqlValues {
       case null -> 4;
       case String text -> 48 + 2L * text.length();
       case Long _ -> 24;
+      // The text and its tree.
+      case JsonbValue json -> 96 + 16L * json.toString().length();
       case BigDecimal number -> 48 + number.precision();
       case RowValue row -> 72 + estimateTupleBytes(row.values().toArray());
       case List<?> elements -> 32 + estimateTupleBytes(elements.toArray());
@@ -108,6 +113,7 @@ public final class SqlValues {
           toTimestamp(value).toLocalDate();
       case LocalDate _, LocalDateTime _ when type.isTimestamp() -> toTimestamp(value);
       case Interval _ when type.equals(DataType.INTERVAL) -> value;
+      case JsonbValue json -> JsonbFunctions.cast(json, type);
       case List<?> elements when type.kind() == DataType.Kind.ARRAY ->
           ArrayFunctions.cast(elements, type);
       default ->
@@ -141,6 +147,7 @@ public final class SqlValues {
               + String.join(", ", row.values().stream().map(SqlValues::formatLiteral).toList())
               + ")";
       case List<?> _ -> "an array";
+      case JsonbValue json -> "JSONB " + formatLiteral(json.toString());
       case UnknownValue _ -> "unknown";
       default -> format(value).toUpperCase(Locale.ROOT);
     };
@@ -176,6 +183,7 @@ public final class SqlValues {
       case INTERVAL -> IntervalText.parse(text);
       case ARRAY -> ArrayFunctions.cast(ArrayText.parse(text), type);
       case ROW -> null;
+      case JSON -> JsonbFunctions.parse(text);
       case REAL, DOUBLE -> {
         Number number =
             DECIMAL.matcher(text).matches()

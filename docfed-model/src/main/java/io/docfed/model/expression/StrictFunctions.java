@@ -5,13 +5,15 @@ import io.docfed.model.schema.DataType;
 import java.math.RoundingMode;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The scalar functions that are NULL if any argument is. */
 final class StrictFunctions {
   private StrictFunctions() {}
 
   /** The values are those of the call's arguments, and none is NULL. */
-  static Object apply(Call call, Object[] values, EvaluationContext context) {
+  static @Nullable Object apply(Call call, Object[] values, EvaluationContext context) {
     ScalarFunction function = call.function();
     DataType type = call.type();
     Object first = values[0];
@@ -68,6 +70,17 @@ final class StrictFunctions {
                   last + " " + values[1],
                   _ -> new RegexReplacer((String) values[1], (String) last))
               .replace((String) first, (String) values[2], context.getMeter());
+      case JSON_MEMBER,
+          JSON_TEXT,
+          JSON_CONTAINS,
+          JSON_HAS_KEY,
+          JSON_HAS_ANY_KEY,
+          JSON_HAS_ALL_KEYS,
+          JSON_TYPEOF,
+          JSON_ELEMENTS ->
+          JsonbFunctions.apply(function, values, context.getMeter());
+      case ARRAY_CONTAINS -> ArrayFunctions.containsAll((List<?>) first, (List<?>) last);
+      case ARRAY_OVERLAPS -> ArrayFunctions.containsAny((List<?>) first, (List<?>) last);
       case CAST -> SqlValues.cast(first, type);
       case CAST_IN_ZONE -> TimeZones.cast(first, type, toZone(last));
       case TO_DATE_ORDER -> TimeZones.toDateOrder((LocalDateTime) first, toZone(last));

@@ -14,7 +14,9 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
+import io.docfed.model.value.JsonbValue;
 import io.docfed.model.value.Row;
+import io.docfed.model.value.StoredArrays;
 import io.docfed.model.value.ValueParser;
 import io.docfed.model.value.Values;
 import java.io.IOException;
@@ -92,10 +94,10 @@ public final class DocumentParser {
     DocumentId id = null;
     @Nullable Object[] header = new Object[schema.getHeader().rowWidth()];
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      JsonToken token = parser.nextToken();
+      parser.nextToken();
       Field field = schema.getHeader().findField(name);
       if (field != null) {
-        header[field.index()] = convertValue(name, field.type(), token, parser.getText());
+        header[field.index()] = readFieldValue(name, field, parser);
       } else if (name.equals(schema.identityName())) {
         id = readId(parser);
       } else {
@@ -117,7 +119,15 @@ public final class DocumentParser {
 
   /** As {@link #parseValue}, for the parser's current token. */
   public @Nullable Object readValue(Field field, JsonParser parser) throws IOException {
-    return convertFieldValue(field, parser.currentToken(), parser.getText());
+    String name =
+        field.isHeaderField()
+            ? field.name()
+            : schema.getFragment(field.fragmentIndex()) + "." + field;
+    Object value = readFieldValue(name, field, parser);
+    if (value == null && !field.nullable()) {
+      throw createError(name + " is required, but is null");
+    }
+    return value;
   }
 
   public DocumentId parseId(JsonNode json) {
@@ -126,18 +136,12 @@ public final class DocumentParser {
 
   /** Returns the field's stored value, which is null only if the field is nullable. */
   public @Nullable Object parseValue(Field field, JsonNode json) {
-    return convertFieldValue(field, json.asToken(), json.asText());
-  }
-
-  private @Nullable Object convertFieldValue(Field field, JsonToken token, String text) {
-    String name =
-        field.isHeaderField()
-            ? field.name()
-            : schema.getFragment(field.fragmentIndex()) + "." + field;
-    if (token == JsonToken.VALUE_NULL && !field.nullable()) {
-      throw createError(name + " is required, but is null");
+    try (JsonParser parser = json.traverse()) {
+      parser.nextToken();
+      return readValue(field, parser);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return convertValue(name, field.type(), token, text);
   }
 
   /** Returns a field that clients may write, or throws with the nearest name. */
@@ -160,8 +164,8 @@ public final class DocumentParser {
         @Nullable Object[] values = new Object[collection.rowWidth()];
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
           Field field = getDeclaredField(collection, name);
-          values[field.index()] =
-              convertValue(name, field.type(), parser.nextToken(), parser.getText());
+          parser.nextToken();
+          values[field.index()] = readFieldValue(name, field, parser);
         }
         item = new Row(values);
         DocumentValidator.checkRequiredFields(collection, item);
@@ -177,21 +181,42 @@ public final class DocumentParser {
     return ValueParser.parseId(schema, text);
   }
 
-  private static @Nullable Object convertValue(
-      String name, DataType type, JsonToken token, String text) {
-    if (token == JsonToken.VALUE_NULL) {
+  /**
+   * Consumes the value. A null is NULL, except in a required JSON field, where it is JSON's own.
+   */
+  private static @Nullable Object readFieldValue(String name, Field field, JsonParser parser)
+      throws IOException {
+    DataType type = field.type();
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_NULL && (field.nullable() || !type.equals(DataType.JSON))) {
       return null;
     }
+    if (type.isStructured()) {
+      return readStructure(name, type, parser);
+    }
     checkScalar(name, type, token);
-    return ValueParser.parse(name, type, text);
+    return ValueParser.parse(name, type, parser.getText());
+  }
+
+  private static String readStructure(String name, DataType type, JsonParser parser)
+      throws IOException {
+    try {
+      if (!type.isArray()) {
+        return ValueParser.checkText(
+            name, JsonbValue.read(parser).toString(), Values.MAX_STRING_BYTES);
+      }
+      checkToken(parser, JsonToken.START_ARRAY, name);
+      return StoredArrays.<String>encode(
+          type,
+          StoredArrays.readElements(type.elementType(), parser),
+          text -> ValueParser.parse(name, type.elementType(), text));
+    } catch (IllegalArgumentException e) {
+      throw createError(name + ": the value " + e.getMessage());
+    }
   }
 
   private static void checkScalar(String name, DataType type, JsonToken token) {
-    boolean fits =
-        token == JsonToken.VALUE_STRING
-            || (token.isNumeric() && type.isNumeric())
-            || (token.isBoolean() && type.kind() == DataType.Kind.BOOLEAN);
-    if (!fits) {
+    if (!JsonInput.isScalarOf(type, token)) {
       throw createError(name + ": expected " + type + ", found " + describeToken(token));
     }
   }

@@ -6,7 +6,6 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.ViewGroup;
-import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
@@ -122,8 +121,7 @@ public final class DocumentValidator {
       Fragment fragment, List<Field> visibleFields, Row before, Row after) {
     long hiddenTextCount =
         fragment.fields().stream()
-            .filter(
-                field -> field.type().equals(DataType.VARCHAR) && !visibleFields.contains(field))
+            .filter(field -> field.type().isStoredAsText() && !visibleFields.contains(field))
             .count();
     if (hiddenTextCount == 0) {
       checkRowSize(fragment, before, after);

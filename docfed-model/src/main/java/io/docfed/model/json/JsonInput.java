@@ -1,10 +1,12 @@
 package io.docfed.model.json;
 
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.docfed.model.schema.DataType;
 
 /** The JSON settings for input from clients. */
 public final class JsonInput {
@@ -18,4 +20,11 @@ public final class JsonInput {
           .build();
 
   private JsonInput() {}
+
+  /** Returns whether the token can spell a value of a type that is neither JSON nor an array. */
+  public static boolean isScalarOf(DataType type, JsonToken token) {
+    return token == JsonToken.VALUE_STRING
+        || (token.isNumeric() && type.isNumeric())
+        || (token.isBoolean() && type.kind() == DataType.Kind.BOOLEAN);
+  }
 }

@@ -2,9 +2,12 @@ package io.docfed.model.json;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
+import io.docfed.model.expression.SqlValues;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.value.StoredArrays;
+import io.docfed.model.value.StoredDoubles;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.stream.LongStream;
@@ -52,8 +55,13 @@ public final class JsonValues {
       writeNull(output);
     } else if (value instanceof Long number) {
       writeStoredLong(output, type, number, numbersAsStrings);
-    } else {
+    } else if (!type.isStructured()) {
       writeString(output, (String) value);
+    } else if (numbersAsStrings && type.isArray() && type.elementType().isNumeric()) {
+      StoredArrays.write(
+          output, type.elementType(), StoredArrays.decode(type, (String) value), true);
+    } else {
+      output.writeBytes(((String) value).getBytes(StandardCharsets.UTF_8));
     }
   }
 
@@ -75,7 +83,11 @@ public final class JsonValues {
     if (type.kind() == DataType.Kind.BOOLEAN) {
       return copyLiteral(target, start, value != 0 ? TRUE : FALSE);
     }
-    boolean quoted = numbersAsStrings || !type.isNumeric();
+    // JSON has no number for NaN and the infinities.
+    boolean quoted =
+        numbersAsStrings
+            || !type.isNumeric()
+            || (type.isFloatingPoint() && !Double.isFinite(StoredDoubles.decode(value)));
     int position = start;
     if (quoted) {
       target[position++] = '"';
@@ -84,6 +96,12 @@ public final class JsonValues {
         switch (type.kind()) {
           case DATE -> formatDate(target, position, value);
           case TIMESTAMP -> formatTimestamp(target, position, value);
+          case DOUBLE ->
+              copyLiteral(
+                  target,
+                  position,
+                  SqlValues.format(StoredDoubles.decode(value))
+                      .getBytes(StandardCharsets.US_ASCII));
           default -> formatDecimal(target, position, value, type.scale());
         };
     if (quoted) {

@@ -31,7 +31,7 @@ public final class RowTranscoder {
   private record Member(
       DataType type,
       boolean isText,
-      boolean isNumeric,
+      boolean isExactNumeric,
       int scale,
       boolean nullable,
       long[] prefixWords,
@@ -58,7 +58,7 @@ public final class RowTranscoder {
           new Member(
               type,
               type.isText(),
-              type.isNumeric(),
+              type.isExactNumeric(),
               type.scale(),
               field.nullable(),
               words,
@@ -90,12 +90,19 @@ public final class RowTranscoder {
           end = output.size();
         }
         position = end;
+      } else if (!member.isExactNumeric() && member.type().isStructured()) {
+        int length = input.readVarInt() - 1;
+        output.setSize(position);
+        JsonValues.writeStoredValue(
+            output, member.type(), length < 0 ? null : input.readUtf8(length), numbersAsStrings);
+        target = output.reserve(maxFixedBytes);
+        position = output.size();
       } else if (member.nullable() && !input.readBoolean()) {
         position = JsonValues.formatNull(target, position);
       } else {
         long value = input.readSignedVarLong();
         position =
-            member.isNumeric() && !numbersAsStrings
+            member.isExactNumeric() && !numbersAsStrings
                 ? JsonValues.formatDecimal(target, position, value, member.scale())
                 : JsonValues.formatLong(target, position, member.type(), value, numbersAsStrings);
       }

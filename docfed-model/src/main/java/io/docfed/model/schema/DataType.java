@@ -1,26 +1,32 @@
 package io.docfed.model.schema;
 
+import io.docfed.model.value.JsonbValue;
+import io.docfed.model.value.StoredArrays;
+import io.docfed.model.value.StoredDoubles;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A SQL type. Each has two Java representations.
  *
  * <ul>
- *   <li>The <em>stored value</em>, in rows, filters and stores: String for VARCHAR, otherwise Long
- *       (0 or 1, the unscaled decimal, epoch days, epoch microseconds).
- *   <li>The <em>SQL value</em>, in expressions: Boolean, Long, BigDecimal, String, LocalDate, or
- *       LocalDateTime in UTC.
+ *   <li>The <em>stored value</em>, in rows, filters and stores: String for VARCHAR, for JSON and
+ *       for {@link StoredArrays arrays}, otherwise Long (0 or 1, the unscaled decimal, epoch days,
+ *       epoch microseconds, a {@link StoredDoubles double}).
+ *   <li>The <em>SQL value</em>, in expressions: Boolean, Long, BigDecimal, Double, String,
+ *       LocalDate, LocalDateTime in UTC, {@link JsonbValue}, or a List of elements.
  * </ul>
  *
- * <p>The kinds after TIMESTAMP occur only in expressions, and have no stored value. Their SQL
- * values are LocalDateTime in UTC, Interval, Float, Double, List and RowValue.
+ * <p>TIMESTAMPTZ, INTERVAL, REAL and ROW occur only in expressions, and have no stored value. Their
+ * SQL values are LocalDateTime in UTC, Interval, Float and RowValue.
  *
- * @param precision the digit count of a DECIMAL, or 0 for other kinds and for a computed DECIMAL
+ * @param precision the digit count of a DECIMAL, or 0 for other kinds and for a computed DECIMAL.
+ *     That of an ARRAY field packs its elements' precision and scale
  * @param scale the fractional digit count of a DECIMAL, or the element kind of an ARRAY
  */
 public record DataType(Kind kind, int precision, int scale) {
@@ -40,8 +46,15 @@ public record DataType(Kind kind, int precision, int scale) {
   public static final DataType REAL = new DataType(Kind.REAL, 0, 0);
   public static final DataType DOUBLE = new DataType(Kind.DOUBLE, 0, 0);
   public static final DataType ROW = new DataType(Kind.ROW, 0, 0);
+  public static final DataType JSON = new DataType(Kind.JSON, 0, 0);
 
-  /** A type without its precision and scale. Comparable kinds go from narrow to wide. */
+  /** Exceeds the scale of every field. */
+  private static final int ELEMENT_PRECISION_FACTOR = 100;
+
+  /**
+   * A type without its precision and scale. Comparable kinds go from narrow to wide. Array types
+   * are stored with their elements' ordinal, so new kinds go last.
+   */
   public enum Kind {
     BOOLEAN,
     INTEGER,
@@ -55,22 +68,34 @@ public record DataType(Kind kind, int precision, int scale) {
     REAL,
     DOUBLE,
     ARRAY,
-    ROW
+    ROW,
+    JSON
   }
 
   public static DataType decimal(int precision, int scale) {
     return new DataType(Kind.DECIMAL, precision, scale);
   }
 
-  @SuppressWarnings("EnumOrdinal") // An ARRAY type is never stored.
+  @SuppressWarnings("EnumOrdinal") // See Kind.
   public static DataType arrayOf(DataType elementType) {
     return new DataType(Kind.ARRAY, 0, elementType.kind.ordinal());
   }
 
+  /** Unlike {@link #arrayOf}, keeps the precision and scale of a DECIMAL field's type. */
+  public static DataType storedArrayOf(DataType elementType) {
+    return new DataType(
+        Kind.ARRAY,
+        elementType.precision * ELEMENT_PRECISION_FACTOR + elementType.scale,
+        arrayOf(elementType).scale);
+  }
+
   /** Returns the type of an ARRAY's elements. */
-  @SuppressWarnings("EnumOrdinal") // An ARRAY type is never stored.
+  @SuppressWarnings("EnumOrdinal") // See Kind.
   public DataType elementType() {
-    return new DataType(Kind.values()[scale], 0, 0);
+    return new DataType(
+        Kind.values()[scale],
+        precision / ELEMENT_PRECISION_FACTOR,
+        precision % ELEMENT_PRECISION_FACTOR);
   }
 
   public boolean isFloatingPoint() {
@@ -83,6 +108,9 @@ public record DataType(Kind kind, int precision, int scale) {
 
   /** Returns whether every stored value of this type is the same value of {@code wider}. */
   public boolean widensTo(DataType wider) {
+    if (isArray() && wider.isArray()) {
+      return elementType().widensTo(wider.elementType());
+    }
     return (kind == Kind.INTEGER && wider.kind == Kind.BIGINT)
         || (kind == wider.kind && scale == wider.scale && precision <= wider.precision);
   }
@@ -91,26 +119,61 @@ public record DataType(Kind kind, int precision, int scale) {
     return kind == Kind.VARCHAR;
   }
 
+  public boolean isArray() {
+    return kind == Kind.ARRAY;
+  }
+
+  /**
+   * Returns whether the stored value is JSON text, whose equality and order are not those of SQL.
+   */
+  public boolean isStructured() {
+    return kind == Kind.JSON || kind == Kind.ARRAY;
+  }
+
+  /** Returns whether the stored value is a String. */
+  public boolean isStoredAsText() {
+    return isText() || isStructured();
+  }
+
+  /** Returns whether two values are equal in SQL only if their stored values are. */
+  public boolean hasStoredEquality() {
+    return !isStructured() && !isFloatingPoint();
+  }
+
   public boolean isNumeric() {
-    return kind == Kind.INTEGER || kind == Kind.BIGINT || kind == Kind.DECIMAL || isFloatingPoint();
+    return isExactNumeric() || isFloatingPoint();
+  }
+
+  /** Returns whether stored values are numbers that can be added. */
+  public boolean isExactNumeric() {
+    return kind == Kind.INTEGER || kind == Kind.BIGINT || kind == Kind.DECIMAL;
   }
 
   public @Nullable Object toSqlValue(@Nullable Object storedValue) {
     if (!(storedValue instanceof Long number)) {
-      return storedValue;
+      return storedValue instanceof String text && isStructured()
+          ? decodeStructure(text)
+          : storedValue;
     }
     return switch (kind) {
       case INTEGER, BIGINT, VARCHAR -> number;
       case BOOLEAN -> number != 0;
       case DECIMAL -> BigDecimal.valueOf(number, scale);
       case DATE -> LocalDate.ofEpochDay(number);
-      case INTERVAL, REAL, DOUBLE, ARRAY, ROW -> throw createNotStoredError();
+      case DOUBLE -> StoredDoubles.decode(number);
+      case INTERVAL, REAL, ARRAY, ROW, JSON -> throw createNotStoredError();
       case TIMESTAMP, TIMESTAMPTZ ->
           LocalDateTime.ofEpochSecond(
               Math.floorDiv(number, MICROS_PER_SECOND),
               (int) Math.floorMod(number, MICROS_PER_SECOND) * 1000,
               ZoneOffset.UTC);
     };
+  }
+
+  private Object decodeStructure(String storedValue) {
+    return isArray()
+        ? StoredArrays.convertAll(StoredArrays.decode(this, storedValue), elementType()::toSqlValue)
+        : JsonbValue.fromStoredValue(storedValue);
   }
 
   /** Returns the failure of code that handles stored values, but was given this type. */
@@ -120,13 +183,20 @@ public record DataType(Kind kind, int precision, int scale) {
 
   /** Converts a SQL value of this type. Throws ArithmeticException if digits would be lost. */
   public @Nullable Object toStoredValue(@Nullable Object sqlValue) {
-    return sqlValue == null || sqlValue instanceof String
-        ? sqlValue
-        : toStoredScale(sqlValue).longValueExact();
+    return switch (sqlValue) {
+      case null -> null;
+      case String text -> text;
+      case JsonbValue json -> json.toString();
+      case List<?> elements ->
+          StoredArrays.<Object>encode(this, elements, elementType()::toStoredValue);
+      case Number number when kind == Kind.DOUBLE -> StoredDoubles.encode(number.doubleValue());
+      default -> toStoredScale(sqlValue).longValueExact();
+    };
   }
 
   /**
    * Returns the exact position of a non-text SQL value on the scale of this type's stored values.
+   * The type must not be DOUBLE.
    */
   public BigDecimal toStoredScale(Object sqlValue) {
     return switch (sqlValue) {

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The compact encoding of fetched rows, for a field list that both sides know.
  *
- * <p>A row is its fields in list order. A VARCHAR is the varint of its UTF-8 length plus one (0 for
- * null), then its bytes. Any other value is a signed varint, after a presence byte if the field is
- * nullable.
+ * <p>A row is its fields in list order. A stored text is the varint of its UTF-8 length plus one (0
+ * for null), then its bytes. Any other value is a signed varint, after a presence byte if the field
+ * is nullable.
  */
 public final class RowCodec {
   private RowCodec() {}
@@ -65,7 +65,7 @@ public final class RowCodec {
   }
 
   public static @Nullable Object readValue(ByteReader input, Field field) {
-    if (field.type().isText()) {
+    if (field.type().isStoredAsText()) {
       int length = input.readVarInt();
       return length == 0 ? null : input.readUtf8(length - 1);
     }
@@ -74,7 +74,7 @@ public final class RowCodec {
 
   public static void skip(ByteReader input, List<Field> fields) {
     for (Field field : fields) {
-      if (field.type().isText()) {
+      if (field.type().isStoredAsText()) {
         input.skip(Math.max(0, input.readVarInt() - 1));
       } else if (!field.nullable() || input.readBoolean()) {
         input.readVarLong();

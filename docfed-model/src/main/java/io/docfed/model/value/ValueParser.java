@@ -2,14 +2,18 @@ package io.docfed.model.value;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.expression.SqlValues;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Schema;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts text to stored values without rounding. A value that does not fit its type throws
@@ -31,8 +35,43 @@ public final class ValueParser {
       case BOOLEAN -> parseBoolean(name, text.strip());
       case INTEGER, BIGINT, DECIMAL -> parseNumber(name, type, text.strip());
       case DATE, TIMESTAMP -> parseDateTime(name, type, text.strip());
+      case DOUBLE -> parseDouble(name, text.strip());
+      case JSON -> parseJson(name, text);
+      case ARRAY ->
+          parseArray(name, type, text, element -> parse(name, type.elementType(), element));
       default -> throw type.createNotStoredError();
     };
+  }
+
+  /** Parses a JSON array or PostgreSQL's form. The function gives an element's stored value. */
+  public static String parseArray(
+      String name, DataType type, String text, Function<String, @Nullable Object> elementParser) {
+    try {
+      return StoredArrays.encode(
+          type, StoredArrays.splitElements(type.elementType(), text), elementParser);
+    } catch (IllegalArgumentException e) {
+      throw createError(name, text, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static String parseJson(String name, String text) {
+    try {
+      return checkText(name, JsonbValue.parse(text).toString(), Values.MAX_STRING_BYTES);
+    } catch (IllegalArgumentException e) {
+      throw createError(name, text, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Rounds to the nearest double, but neither to zero nor to an infinity. */
+  private static long parseDouble(String name, String text) {
+    try {
+      return StoredDoubles.encode((Double) SqlValues.cast(text, DataType.DOUBLE));
+    } catch (DocfedException _) {
+      throw createError(
+          name,
+          text,
+          "is not a DOUBLE; expected a form such as 1.5, 2e-7, NaN or -Infinity, between 5e-324 and 1.79e308");
+    }
   }
 
   /** Returns whether the text is a timestamp with a UTC offset, such as Z or +01:00. */
@@ -70,7 +109,9 @@ public final class ValueParser {
     };
   }
 
-  private static String checkText(String name, String text, int maxBytes) {
+  /** Returns the text. Throws if it is too long, or PostgreSQL could not store it. */
+  @CanIgnoreReturnValue
+  public static String checkText(String name, String text, int maxBytes) {
     if (text.indexOf(0) >= 0) {
       throw createError(name, text.replace("\0", "\\u0000"), "contains U+0000");
     }

@@ -29,7 +29,7 @@ final class FieldSample {
             .map(Objects::requireNonNull)
             .toList();
     sampleSize = rows.size();
-    boolean isText = field.type().isText();
+    boolean isText = field.type().isStoredAsText();
     sortedTexts =
         isText
             ? values.stream().map(String.class::cast).sorted().toArray(String[]::new)

@@ -227,9 +227,16 @@ public final class Expressions {
                   switch (call.function()) {
                     case DIVIDE, MODULO -> !(call.children().getLast() instanceof Literal);
                     case CAST, CAST_IN_ZONE ->
-                        call.children().getFirst().type().isText()
+                        call.children().getFirst().type().isStoredAsText()
                             && !(call.children().getFirst() instanceof Literal);
-                    case SQRT, POWER, LN, WIDTH_BUCKET, TO_TIMESTAMP, MAKE_DATE, LEVENSHTEIN ->
+                    case JSON_ELEMENTS,
+                        SQRT,
+                        POWER,
+                        LN,
+                        WIDTH_BUCKET,
+                        TO_TIMESTAMP,
+                        MAKE_DATE,
+                        LEVENSHTEIN ->
                         true;
                     default -> false;
                   };

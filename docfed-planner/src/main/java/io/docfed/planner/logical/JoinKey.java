@@ -54,6 +54,7 @@ public record JoinKey(Expression left, Expression right) {
       case INTEGER -> DataType.BIGINT;
       case DECIMAL -> DataType.NUMERIC;
       case TIMESTAMPTZ -> DataType.TIMESTAMP;
+      case ARRAY -> DataType.arrayOf(type.elementType());
       default -> type;
     };
   }

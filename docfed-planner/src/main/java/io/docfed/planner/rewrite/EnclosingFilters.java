@@ -77,6 +77,7 @@ final class EnclosingFilters {
 
   private boolean hasGaps(Field field) {
     return !field.type().isText()
+        && field.type().hasStoredEquality()
         && !field.type().equals(DataType.BOOLEAN)
         && mayHoldInvalidValues.test(field);
   }

@@ -9,6 +9,7 @@ import io.docfed.model.expression.Interpreter;
 import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.value.StoredDoubles;
 import io.docfed.planner.logical.Expressions;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -83,6 +84,9 @@ final class FilterExtractor {
           ? TruncatedTimeFilter.extract(this, comparison, negated, fieldResolver)
           : null;
     }
+    if (field.type().isStructured() && !(predicate instanceof Expression.IsNull)) {
+      return null;
+    }
     return switch (predicate) {
       case Expression.Comparison comparison ->
           compare(
@@ -125,6 +129,9 @@ final class FilterExtractor {
     for (Object value : sqlValues) {
       if (value instanceof String) {
         storedValues.add(value);
+      } else if (value instanceof Number number && field.type().isFloatingPoint()) {
+        storedValues.add(StoredDoubles.encodeFirstEqual(number.doubleValue()));
+        storedValues.add(StoredDoubles.encodeLastEqual(number.doubleValue()));
       } else if (value != null) {
         BigDecimal position = field.type().toStoredScale(value);
         if (position.compareTo(MIN_STORED) >= 0
@@ -149,14 +156,8 @@ final class FilterExtractor {
     if (field.type().isText()) {
       return operator == ComparisonOperator.EQUAL ? matchAny(field, List.of(sqlValue)) : null;
     }
-    BigDecimal position =
-        field
-            .type()
-            .toStoredScale(sqlValue)
-            .max(MIN_STORED.subtract(BigDecimal.ONE))
-            .min(MAX_STORED.add(BigDecimal.ONE));
-    BigDecimal floor = position.setScale(0, RoundingMode.FLOOR);
-    BigDecimal ceiling = position.setScale(0, RoundingMode.CEILING);
+    BigDecimal floor = roundToStoredValue(field, sqlValue, RoundingMode.FLOOR);
+    BigDecimal ceiling = roundToStoredValue(field, sqlValue, RoundingMode.CEILING);
     return switch (operator) {
       case EQUAL -> matchAny(field, List.of(sqlValue));
       case LESS -> matchRange(field, MIN_STORED, ceiling.subtract(BigDecimal.ONE));
@@ -169,6 +170,26 @@ final class FilterExtractor {
                   matchRange(field, floor.add(BigDecimal.ONE), MAX_STORED).stream())
               .toList();
     };
+  }
+
+  /**
+   * FLOOR gives the last stored value that is not above sqlValue, and CEILING the first not below.
+   */
+  private static BigDecimal roundToStoredValue(
+      Field field, Object sqlValue, RoundingMode rounding) {
+    if (field.type().isFloatingPoint()) {
+      double number = ((Number) sqlValue).doubleValue();
+      return BigDecimal.valueOf(
+          rounding == RoundingMode.FLOOR
+              ? StoredDoubles.encodeLastEqual(number)
+              : StoredDoubles.encodeFirstEqual(number));
+    }
+    return field
+        .type()
+        .toStoredScale(sqlValue)
+        .max(MIN_STORED.subtract(BigDecimal.ONE))
+        .min(MAX_STORED.add(BigDecimal.ONE))
+        .setScale(0, rounding);
   }
 
   private static List<FieldFilter> matchRange(Field field, BigDecimal min, BigDecimal max) {

@@ -31,7 +31,10 @@ public record ItemTotal(Atom items, @Nullable Field summedField) {
                 && item.variable().equals(variable)
             ? item.field()
             : null;
-    boolean isSum = aggregate.function() == AggregateFunction.SUM && field != null;
+    boolean isSum =
+        aggregate.function() == AggregateFunction.SUM
+            && field != null
+            && field.type().isExactNumeric();
     boolean isCount =
         aggregate.function() == AggregateFunction.COUNT
             && (field == null ? aggregate.argument().equals(Expression.TRUE) : field.isNeverNull());

@@ -62,7 +62,7 @@ public record LinearComparison(List<Term> terms, BigDecimal constant, Comparison
 
     /** Returns false if the node is not a sum of item totals and constants. */
     private boolean addSummand(Expression node, boolean negated) {
-      if (!node.type().isNumeric()) {
+      if (!node.type().isExactNumeric()) {
         return false;
       }
       if (Expressions.isConstant(node)) {

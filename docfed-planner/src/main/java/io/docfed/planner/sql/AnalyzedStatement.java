@@ -8,6 +8,7 @@ import io.docfed.model.expression.Interval;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.expression.TimeZones;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.value.JsonbValue;
 import io.docfed.model.value.ValueParser;
 import io.docfed.planner.logical.QueryBlock;
 import io.docfed.planner.logical.SelectPlan;
@@ -61,7 +62,8 @@ public record AnalyzedStatement(
    * that it is used as.
    *
    * @param parameterIndex -1 unless the origin is a parameter
-   * @param elementTypes of an array parameter: the type of its elements, then those of their casts
+   * @param elementTypes of an array parameter in ANY or ALL: the type of its elements, then those
+   *     of their casts
    */
   public record Slot(
       Origin origin, int parameterIndex, DataType type, List<DataType> elementTypes) {
@@ -107,6 +109,7 @@ public record AnalyzedStatement(
       case LocalDateTime _ -> DataType.TIMESTAMP;
       case Interval _ -> DataType.INTERVAL;
       case Float _ -> DataType.REAL;
+      case JsonbValue _ -> DataType.JSON;
       case Double _ -> DataType.DOUBLE;
       case null, default -> null;
     };
@@ -171,8 +174,11 @@ public record AnalyzedStatement(
     if (value == null) {
       return null;
     }
+    if (type.isArray()) {
+      return convertArray(value, type.elementType(), zone);
+    }
     if (value instanceof List) {
-      throw createValueError("an array is allowed only in ANY (...) and ALL (...)");
+      throw createValueError("expected " + type + ", not an array");
     }
     if (value instanceof String text) {
       ValueParser.parse("the value", DataType.VARCHAR, text);

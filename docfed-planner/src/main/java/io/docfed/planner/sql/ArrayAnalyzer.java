@@ -1,6 +1,7 @@
 package io.docfed.planner.sql;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
@@ -47,7 +48,7 @@ record ArrayAnalyzer(ExpressionAnalyzer analyzer, ParserRuleContext node) {
   Expression analyzeConstructor(ArrayContext array) {
     if (array.expression().isEmpty()) {
       throw SqlException.createUnsupported(
-          node, "ARRAY[] or ARRAY(subquery) outside ANY and ALL; use array_agg");
+          node, "ARRAY[] without a cast, or ARRAY(subquery) outside ANY and ALL; use array_agg");
     }
     return createArray(array.expression().stream().map(analyzer::analyze).toList());
   }
@@ -71,6 +72,31 @@ record ArrayAnalyzer(ExpressionAnalyzer analyzer, ParserRuleContext node) {
             .map(operand -> analyzer.getTypes().resolve(operand, known, node))
             .map(operand -> isArray(operand) ? operand : createArray(List.of(operand)))
             .toList());
+  }
+
+  /** The operator is {@code @>}, {@code <@} or {@code &&}. */
+  Expression testElements(String operator, Expression left, Expression right) {
+    List<Expression> arrays =
+        analyzer.getTypes().resolveAll(List.of(left, right), "the operator " + operator, node);
+    arrays.forEach(array -> checkArray(array, SqlState.UNDEFINED_FUNCTION));
+    return new Call(
+        operator.equals("&&") ? ScalarFunction.ARRAY_OVERLAPS : ScalarFunction.ARRAY_CONTAINS,
+        operator.equals("<@") ? List.copyOf(arrays.reversed()) : arrays,
+        DataType.BOOLEAN);
+  }
+
+  /** Analyzes a cast to an array type, which gives the elements of a constructor their type. */
+  Expression analyzeCast(ParserRuleContext operand, DataType elementType) {
+    TypeRules types = analyzer.getTypes();
+    DataType type = getArrayType(elementType, node);
+    return Syntax.unwrap(operand) instanceof ArrayContext array && array.subquery() == null
+        ? new Call(
+            ScalarFunction.ARRAY,
+            array.expression().stream()
+                .map(element -> types.cast(analyzer.analyze(element), elementType, element))
+                .toList(),
+            type)
+        : types.cast(analyzer.analyze(operand), type, node);
   }
 
   /** Returns {@code operand operator ANY (array)}. */
@@ -125,6 +151,7 @@ record ArrayAnalyzer(ExpressionAnalyzer analyzer, ParserRuleContext node) {
         type);
   }
 
+  @CanIgnoreReturnValue
   private Expression checkArray(Expression value, SqlState state) {
     if (!isArray(value)) {
       throw SqlException.createInvalid(state, node, "expected an array, not " + value.type());

@@ -128,8 +128,8 @@ final class ExpressionAnalyzer {
       case SignContext sign -> new OperatorAnalyzer(this).analyzeSign(sign);
       case BinaryContext binary -> new OperatorAnalyzer(this).analyzeBinary(binary);
       case CollateContext collate -> analyzeCollate(collate);
-      case PostfixCastContext cast -> types.cast(analyze(cast.value()), cast.type());
-      case CastContext cast -> types.cast(analyze(cast.expression()), cast.type());
+      case PostfixCastContext cast -> analyzeCast(cast.value(), cast.type());
+      case CastContext cast -> analyzeCast(cast.expression(), cast.type());
       case TypedLiteralContext literal -> analyzeTypedLiteral(literal);
       case LiteralContext literal -> analyzeLiteral(literal);
       case ParameterContext parameter -> context.resolveParameter(parameter);
@@ -144,6 +144,12 @@ final class ExpressionAnalyzer {
               scalar, () -> new SubqueryAnalyzer(scope, scalar.subquery()).analyzeScalar());
       default -> throw new IllegalArgumentException("not an expression: " + node.getClass());
     };
+  }
+
+  private Expression analyzeCast(ParserRuleContext operand, SqlParser.TypeContext type) {
+    return type.array == null
+        ? types.cast(analyze(operand), type)
+        : new ArrayAnalyzer(this, type).analyzeCast(operand, TypeRules.parseElementType(type));
   }
 
   private static Expression analyzeLiteral(LiteralContext node) {

@@ -145,6 +145,9 @@ record FromTable(
       Relation relation =
           new Relation(
               alias, block.getColumns(), Set.of(), block.output().isDocument(), block.identity());
+      if (node instanceof TableContext table && table.functionName() != null) {
+        relation.markFunction();
+      }
       return new FromTable(kind, relation, block, null, node);
     }
 
@@ -158,7 +161,12 @@ record FromTable(
                 enclosing, Syntax.getName(table.functionName()), table.row().expression(), table);
         return QueryAnalyzer.renameColumns(
             rows.withColumns(
-                List.of(new OutputColumn.Scalar(getAlias(table), rows.listValues().getFirst())),
+                List.of(
+                    new OutputColumn.Scalar(
+                        Syntax.getName(table.functionName()).startsWith("jsonb_")
+                            ? "value"
+                            : getAlias(table),
+                        rows.listValues().getFirst())),
                 false),
             table.columnNames());
       }

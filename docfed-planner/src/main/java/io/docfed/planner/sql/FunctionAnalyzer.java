@@ -68,6 +68,7 @@ final class FunctionAnalyzer {
           .put("sign", arguments -> analyzeInexact(arguments, ScalarFunction.SIGN, 1))
           .put("width_bucket", FunctionAnalyzer::analyzeWidthBucket)
           .putAll(ArrayAnalyzer.FUNCTIONS)
+          .putAll(JsonAnalyzer.FUNCTIONS)
           .put("abs", FunctionAnalyzer::analyzeAbsoluteValue)
           .put("floor", arguments -> analyzeRounding(arguments, ScalarFunction.FLOOR, 1))
           .put("ceil", arguments -> analyzeRounding(arguments, ScalarFunction.CEIL, 1))

@@ -12,6 +12,7 @@ import io.docfed.planner.sql.grammar.SqlParser.BinaryContext;
 import io.docfed.planner.sql.grammar.SqlParser.LiteralContext;
 import io.docfed.planner.sql.grammar.SqlParser.SignContext;
 import java.util.List;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,13 @@ final class OperatorAnalyzer {
     }
     Expression left = analyzer.analyze(node.value(0));
     Expression right = analyzer.analyze(node.value(1));
+    boolean hasArray = ArrayAnalyzer.isArray(left) || ArrayAnalyzer.isArray(right);
+    if (operator.equals("&&") || (hasArray && operator.contains("@"))) {
+      return new ArrayAnalyzer(analyzer, node).testElements(operator, left, right);
+    }
+    if (JsonAnalyzer.OPERATORS.contains(operator)) {
+      return new JsonAnalyzer(analyzer, node).analyzeOperator(operator, left, right);
+    }
     if (operator.contains("~")) {
       return new PredicateAnalyzer(analyzer).compare(operator, left, right, node);
     }
@@ -64,8 +72,12 @@ final class OperatorAnalyzer {
     if (!operator.equals("||")) {
       return createArithmetic(operator, left, right, node);
     }
-    if (ArrayAnalyzer.isArray(left) || ArrayAnalyzer.isArray(right)) {
+    if (hasArray) {
       return new ArrayAnalyzer(analyzer, node).concatenate(left, right);
+    }
+    if (Stream.of(left, right).anyMatch(operand -> operand.type().equals(DataType.JSON))
+        && Stream.of(left, right).noneMatch(operand -> operand.type().equals(DataType.VARCHAR))) {
+      throw SqlException.createUnsupported(node, "the concatenation of JSON values");
     }
     if (!left.type().isText() && !right.type().isText()) {
       throw createOperatorError(operator, left, right, node);

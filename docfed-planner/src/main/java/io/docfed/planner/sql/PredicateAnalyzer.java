@@ -206,9 +206,9 @@ final class PredicateAnalyzer {
     if (array instanceof LiteralContext literal && literal.NULL() != null) {
       return Expressions.createNull(DataType.BOOLEAN);
     }
-    if (typeNode == null && !(array instanceof ArrayContext || array instanceof LiteralContext)) {
+    if (!(array instanceof ArrayContext || array instanceof LiteralContext)) {
       return new ArrayAnalyzer(analyzer, node)
-          .testAnyElement(operator, operand, analyzer.analyze(array));
+          .testAnyElement(operator, operand, analyzer.analyze(node));
     }
     List<Expression> elements = analyzeElements(array);
     List<List<Expression>> rows =

@@ -28,6 +28,7 @@ final class Relation {
 
   private final @Nullable Expression identity;
   private boolean isPaddedByOperator;
+  private boolean isFunction;
   private Expression presence = Expression.TRUE;
   private @Nullable Variable paddedVariable;
 
@@ -89,12 +90,15 @@ final class Relation {
   /** Returns a relation with the same names, whose values are the slots of an operator. */
   Relation withSlots(List<Parameter> slots, @Nullable Parameter identitySlot) {
     Iterator<Parameter> remaining = slots.iterator();
-    return new Relation(
-        alias,
-        OutputColumn.mapValues(columns, _ -> remaining.next()),
-        hiddenNames,
-        isDocument,
-        identitySlot);
+    Relation copy =
+        new Relation(
+            alias,
+            OutputColumn.mapValues(columns, _ -> remaining.next()),
+            hiddenNames,
+            isDocument,
+            identitySlot);
+    copy.isFunction = isFunction;
+    return copy;
   }
 
   @Nullable Expression findIdentity() {
@@ -104,6 +108,15 @@ final class Relation {
   /** Records that a join operator may set all slots to NULL. */
   void markPaddedByOperator() {
     isPaddedByOperator = true;
+  }
+
+  /** Records that the rows are a function's values, which the alias names too. */
+  void markFunction() {
+    isFunction = true;
+  }
+
+  boolean isFunctionNamed(String name) {
+    return isFunction && alias.equals(name);
   }
 
   String getAlias() {

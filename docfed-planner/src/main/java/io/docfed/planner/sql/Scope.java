@@ -408,6 +408,12 @@ final class Scope {
     }
     List<Reference> matches =
         candidates.stream().filter(reference -> reference.column().name().equals(name)).toList();
+    if (matches.isEmpty() && qualifier == null) {
+      matches =
+          candidates.stream()
+              .filter(reference -> reference.relation().isFunctionNamed(name))
+              .toList();
+    }
     if (matches.size() > 1) {
       throw SqlException.createInvalid(
           SqlState.AMBIGUOUS_COLUMN,

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Types the calls of set-returning functions. */
 final class TableFunctionAnalyzer {
-  static final Set<String> NAMES = Set.of("generate_series", "unnest");
+  static final Set<String> NAMES =
+      Set.of("generate_series", "unnest", "jsonb_array_elements", "jsonb_array_elements_text");
 
   private TableFunctionAnalyzer() {}
 
@@ -35,9 +36,15 @@ final class TableFunctionAnalyzer {
     ExpressionAnalyzer analyzer = new ExpressionAnalyzer(enclosing.createChild(), null);
     List<Expression> arguments = argumentNodes.stream().map(analyzer::analyze).toList();
     PlanNode<QueryBlock> function =
-        name.equals("unnest")
-            ? analyzeUnnest(enclosing.getContext(), arguments, node)
-            : analyzeSeries(analyzer, arguments, node);
+        switch (name) {
+          case "unnest" -> analyzeUnnest(enclosing.getContext(), arguments, node);
+          case "generate_series" -> analyzeSeries(analyzer, arguments, node);
+          default ->
+              analyzeUnnest(
+                  enclosing.getContext(),
+                  List.of(analyzeJsonElements(analyzer, name, arguments, node)),
+                  node);
+        };
     return new DerivedTables(enclosing.getContext(), node).createBlock(function, List.of(name));
   }
 
@@ -61,6 +68,22 @@ final class TableFunctionAnalyzer {
             correlation.listArguments(),
             block.listValues().getFirst().type(),
             arguments.call());
+  }
+
+  private static Expression analyzeJsonElements(
+      ExpressionAnalyzer analyzer,
+      String name,
+      List<Expression> arguments,
+      ParserRuleContext node) {
+    if (arguments.size() != 1) {
+      throw SqlException.createInvalid(
+          SqlState.UNDEFINED_FUNCTION, node, name + " takes one JSON array");
+    }
+    return JsonAnalyzer.toArray(
+        analyzer
+            .getTypes()
+            .convert(arguments.getFirst(), DataType.JSON, "the argument of " + name, node),
+        name.endsWith("_text"));
   }
 
   private static PlanNode<QueryBlock> analyzeUnnest(

@@ -45,6 +45,9 @@ final class TypeRules {
 
   /** Drops the precision and scale, so that a converted value is not rounded to them. */
   static DataType unconstrain(DataType type) {
+    if (type.isArray()) {
+      return DataType.arrayOf(type.elementType());
+    }
     return type.kind() == DataType.Kind.DECIMAL ? DataType.NUMERIC : type;
   }
 
@@ -91,9 +94,7 @@ final class TypeRules {
     if (!(expression instanceof Literal literal && literal.value() == null)) {
       ArrayAnalyzer.checkNoZone(type, node);
     }
-    if (expression instanceof Parameter && type.kind() == DataType.Kind.ARRAY) {
-      throw SqlException.createUnsupported(node, "an array parameter outside ANY and ALL");
-    }
+
     return expression instanceof Parameter parameter
         ? context.bindParameter(parameter.index(), unconstrain(type))
         : castLiteral((Literal) expression, unconstrain(type), node);
@@ -195,7 +196,7 @@ final class TypeRules {
 
   Expression cast(Expression expression, TypeContext typeNode) {
     if (typeNode.array != null) {
-      throw SqlException.createUnsupported(typeNode, "a cast to an array outside ANY and ALL");
+      throw SqlException.createUnsupported(typeNode, "an array type before a string");
     }
     DataType type = parseType(typeNode);
     Expression result = cast(expression, type, typeNode);
@@ -210,9 +211,8 @@ final class TypeRules {
   Expression cast(Expression expression, DataType type, ParserRuleContext node) {
     Expression resolved = resolve(expression, type, node);
     DataType actual = resolved.type();
-    boolean isBooleanAndInteger =
-        Set.of(DataType.BOOLEAN, DataType.INTEGER).containsAll(List.of(actual, type));
-    if (!(actual.isText() || type.isText() || isComparable(actual, type) || isBooleanAndInteger)) {
+
+    if (!canCast(actual, type)) {
       throw SqlException.createInvalid(
           SqlState.CANNOT_COERCE, node, "cannot cast type " + actual + " to " + type);
     }
@@ -220,12 +220,25 @@ final class TypeRules {
       return resolved;
     }
     ArrayAnalyzer.checkNoZone(actual, node);
+    ArrayAnalyzer.checkNoZone(type, node);
     if (needsZone(actual, type)) {
       return castInZone(resolved, type);
     }
     return resolved instanceof Literal literal
         ? castLiteral(literal, type, node)
         : new Call(ScalarFunction.CAST, List.of(resolved), type);
+  }
+
+  private static boolean canCast(DataType source, DataType target) {
+    if (source.isArray() && target.isArray()) {
+      return canCast(source.elementType(), target.elementType());
+    }
+    return source.isText()
+        || target.isText()
+        || isComparable(source, target)
+        || Set.of(DataType.BOOLEAN, DataType.INTEGER).containsAll(List.of(source, target))
+        || (source.equals(DataType.JSON)
+            && (target.isNumeric() || target.equals(DataType.BOOLEAN)));
   }
 
   /** Returns whether a cast reads the session's zone. A TIMESTAMP is in UTC, whatever that is. */
@@ -237,7 +250,7 @@ final class TypeRules {
 
   private static boolean isComparable(DataType left, DataType right) {
     return (left.kind() == right.kind()
-            && (left.kind() != DataType.Kind.ARRAY || left.equals(right)))
+            && (left.kind() != DataType.Kind.ARRAY || unconstrain(left).equals(unconstrain(right))))
         || (left.isNumeric() && right.isNumeric())
         || (isTemporal(left) && isTemporal(right));
   }
@@ -285,6 +298,7 @@ final class TypeRules {
           case "date" -> DataType.DATE;
           case "timestamp" -> DataType.TIMESTAMP;
           case "timestamptz", "timestamp with time zone" -> DataType.TIMESTAMPTZ;
+          case "jsonb" -> DataType.JSON;
           case "interval" -> DataType.INTERVAL;
           case "real", "float4" -> DataType.REAL;
           case "float", "float8", "double precision" -> DataType.DOUBLE;

@@ -238,6 +238,7 @@ public final class QueryEndpoints {
       case NULL -> null;
       case STRING -> node.textValue();
       case BOOLEAN -> node.booleanValue();
+      case OBJECT -> node.toString();
       case NUMBER ->
           node.isIntegralNumber() && node.canConvertToLong()
               ? (Object) node.longValue()
@@ -245,7 +246,7 @@ public final class QueryEndpoints {
       default ->
           throw JsonFields.createInvalid(
               "parameters[" + index + "]",
-              "must be a string, a number, a boolean, null or an array of those");
+              "must be a string, a number, a boolean, an object, null or an array of those");
     };
   }
 

@@ -23,7 +23,6 @@ final class DataRowWriter implements RowWriter {
   /** PostgreSQL's own limit, and so the most that clients accept. */
   private static final long MAX_ROW_BYTES = (1 << 30) - 1;
 
-  private static final int JSONB_VERSION = 1;
   private static final byte[] NO_PREFIX = {};
 
   private final BackendWriter writer;
@@ -144,7 +143,7 @@ final class DataRowWriter implements RowWriter {
     long start = removedBytes + buffer.size();
     if (value instanceof QueryResult.JsonValue json) {
       if (binary[index]) {
-        buffer.writeByte(JSONB_VERSION);
+        buffer.writeByte(ValueEncoder.JSONB_VERSION);
       }
       json.write(sink);
     } else {

@@ -20,6 +20,7 @@ public enum PostgresType {
   REGPROC(24, 4, "regproc", DataType.BIGINT),
   TEXT(25, -1, "text", DataType.VARCHAR),
   OID(26, 4, "oid", DataType.BIGINT),
+  JSON(114, -1, "json", DataType.JSON),
   FLOAT4(700, 4, "real", DataType.REAL),
   FLOAT8(701, 8, "double precision", DataType.DOUBLE),
   UNKNOWN(705, -2, "unknown", DataType.VARCHAR),
@@ -34,7 +35,7 @@ public enum PostgresType {
   REGTYPE(2206, 4, "regtype", DataType.BIGINT),
   VOID(2278, 4, "void", DataType.VARCHAR),
   UUID(2950, 16, "uuid", DataType.VARCHAR),
-  JSONB(3802, -1, "jsonb", DataType.VARCHAR),
+  JSONB(3802, -1, "jsonb", DataType.JSON),
   REGNAMESPACE(4089, 4, "regnamespace", DataType.BIGINT),
   BOOL_ARRAY(1000, BOOL),
   CHAR_ARRAY(1002, CHAR),
@@ -53,7 +54,8 @@ public enum PostgresType {
   TIMESTAMPTZ_ARRAY(1185, TIMESTAMPTZ),
   INTERVAL_ARRAY(1187, INTERVAL),
   NUMERIC_ARRAY(1231, NUMERIC),
-  UUID_ARRAY(2951, UUID);
+  UUID_ARRAY(2951, UUID),
+  JSONB_ARRAY(3807, JSONB);
 
   /** PostgreSQL adds the size of a length word to every type modifier. */
   private static final int MODIFIER_OFFSET = 4;
@@ -101,6 +103,7 @@ public enum PostgresType {
       case INTERVAL -> INTERVAL;
       case REAL -> FLOAT4;
       case DOUBLE -> FLOAT8;
+      case JSON -> JSONB;
       case ARRAY -> requireNonNull(of(type.elementType()).findArrayType());
       case ROW ->
           throw new IllegalArgumentException("a row value is neither a column nor a parameter");
@@ -124,6 +127,9 @@ public enum PostgresType {
 
   /** Returns the precision and scale of a DECIMAL as {@code atttypmod}, or -1. */
   public static int getModifier(@Nullable DataType type) {
+    if (type != null && type.isArray()) {
+      return getModifier(type.elementType());
+    }
     return type == null || type.precision() == 0
         ? -1
         : (type.precision() << 16 | type.scale()) + MODIFIER_OFFSET;
@@ -132,6 +138,9 @@ public enum PostgresType {
   /** Returns the name as {@code format_type} does. */
   public String format(long modifier) {
     long packed = modifier - MODIFIER_OFFSET;
+    if (elementType != null) {
+      return elementType.format(modifier) + "[]";
+    }
     return this == NUMERIC && packed > 0
         ? "numeric(" + (packed >> 16) + "," + (packed & 0xFFFF) + ")"
         : sqlName;

@@ -77,6 +77,14 @@ record ValueDecoder(ZoneId zone) {
           case UUID -> new UUID(input.getLong(), input.getLong()).toString();
           case FLOAT4 -> input.getFloat();
           case FLOAT8 -> input.getDouble();
+          case JSON, JSONB -> {
+            if (type == PostgresType.JSONB && input.get() != ValueEncoder.JSONB_VERSION) {
+              throw new IllegalArgumentException("unknown version of jsonb");
+            }
+            byte[] text = new byte[input.remaining()];
+            input.get(text);
+            yield decodeString(text);
+          }
           case INTERVAL -> {
             long microseconds = input.getLong();
             int days = input.getInt();

@@ -2,6 +2,7 @@ package io.docfed.server.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.common.primitives.Shorts;
@@ -27,6 +28,7 @@ import java.util.Objects;
 record ValueEncoder(ZoneId zone) {
   static final LocalDateTime EPOCH = LocalDateTime.of(2000, 1, 1, 0, 0);
   static final int NULL_LENGTH = -1;
+  static final byte JSONB_VERSION = 1;
 
   byte[] encodeText(PostgresType type, Object value) {
     return formatText(type, value).getBytes(UTF_8);
@@ -48,6 +50,7 @@ record ValueEncoder(ZoneId zone) {
       case INT2 -> Shorts.toByteArray(Shorts.checkedCast((Long) value));
       case INT4 -> Ints.toByteArray(Math.toIntExact((Long) value));
       case OID -> Ints.toByteArray(((Long) value).intValue());
+      case JSONB -> Bytes.concat(new byte[] {JSONB_VERSION}, encodeText(type, value));
       case INT8 -> Longs.toByteArray((Long) value);
       case FLOAT4 -> Ints.toByteArray(Float.floatToIntBits(((Number) value).floatValue()));
       case FLOAT8 -> Longs.toByteArray(Double.doubleToLongBits(((Number) value).doubleValue()));

@@ -1,4 +1,5 @@
 // Calls the HTTP API. Values are requested as strings, because a JavaScript number cannot hold every id.
+import { parseExactJson } from "./values/exact-json.js";
 
 const TOKEN_KEY = "docfed.token";
 const DEFAULT_TIMEOUT_MILLIS = 30_000;
@@ -47,6 +48,14 @@ export function setToken(token) {
  * @property {(response: Response) => Promise<unknown>} [readBody] reads a successful response instead of as JSON
  */
 
+/** @param {Response} response */
+async function readAnswer(response) {
+  const text = await response.text();
+  const answer = JSON.parse(text);
+  const name = ["rows", "changes", "amendments"].find((key) => Array.isArray(answer?.[key]));
+  return name ? { ...answer, [name]: parseExactJson(text)[name] } : answer;
+}
+
 /** @param {string} path @param {CallOptions} [options] @returns {Promise<any>} */
 export async function callApi(path, options = {}) {
   const { body, method = body ? "POST" : "GET", signal, timeoutMillis = DEFAULT_TIMEOUT_MILLIS } = options;
@@ -60,7 +69,7 @@ export async function callApi(path, options = {}) {
       body: body && JSON.stringify(body),
       signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
     });
-    answer = await (response.ok && options.readBody ? options.readBody(response) : response.json());
+    answer = await (response.ok && options.readBody ? options.readBody(response) : readAnswer(response));
   } catch {
     // The connection failed or timed out, or a proxy answered instead of the mediator.
   }

@@ -1,5 +1,6 @@
 // Formats values, counts and names for display.
 import { createElement } from "./dom.js";
+import { isStructuredType } from "./schema.js";
 
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 
@@ -31,11 +32,12 @@ export function formatName(name) {
 
 /** Returns the text of a value, with a TIMESTAMP as "2026-03-01 08:30:00". @param {Value} value @param {string} [type] */
 export function formatValue(value, type) {
+  if (isStructuredType(type)) return JSON.stringify(value);
   return type === "TIMESTAMP" ? String(value).replace("T", " ").replace("Z", "") : String(value);
 }
 
 /** @param {Value | undefined} value @param {string} [type] */
 export function createValue(value, type) {
-  if (value === "") return createElement("span.null", "blank text");
+  if (value === "" && type !== "JSON") return createElement("span.null", "blank text");
   return value === null || value === undefined ? createElement("span.null", "empty") : formatValue(value, type);
 }

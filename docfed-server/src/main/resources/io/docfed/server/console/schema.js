@@ -17,7 +17,12 @@ export function getKeyField(collection) {
 
 /** @param {string | null} type */
 export function isNumericType(type) {
-  return /^(INTEGER|BIGINT|DECIMAL)/.test(type ?? "");
+  return /^(INTEGER|BIGINT|DECIMAL|DOUBLE)/.test(type ?? "") && !isStructuredType(type);
+}
+
+/** Returns whether the type is JSON or an array. @param {string | null} [type] */
+export function isStructuredType(type) {
+  return /^JSON$|\[\]$/.test(type ?? "");
 }
 
 /** @param {string} name */

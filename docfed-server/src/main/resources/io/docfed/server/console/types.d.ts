@@ -1,7 +1,7 @@
 // The types of the HTTP API's answers, and those that several modules share. Only the type checker reads this file.
 
-/** A value under `numbers_as_strings`. */
-type Value = string | boolean | null;
+/** A value under `numbers_as_strings`. Only JSON and arrays are numbers or objects. */
+type Value = string | boolean | null | number | object;
 type Row = Record<string, Value>;
 
 /** A result row: values, arrays of items, and the engine's fields. */

@@ -309,7 +309,8 @@ public final class SubqueryCodec {
 
   @CanIgnoreReturnValue
   private static Object checkType(DataType type, @Nullable Object value) {
-    if (value == null || !(type.isText() ? value instanceof String : value instanceof Long)) {
+    if (value == null
+        || !(type.isStoredAsText() ? value instanceof String : value instanceof Long)) {
       throw new IllegalArgumentException("a value is not of type " + type);
     }
     return value;

@@ -8,6 +8,8 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.value.StoredArrays;
+import io.docfed.model.value.StoredDoubles;
 import io.docfed.model.value.ValueParser;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * unit, or not at all because it is constant.
  *
  * <p>An <em>external value</em> is a SQL value (see {@link DataType}) in the system's unit, or the
- * text of a code.
+ * text of a code. That of an array is a List of external values.
  */
 public final class FieldMapping {
   private static final int MAX_QUOTED_LENGTH = 60;
@@ -78,6 +80,9 @@ public final class FieldMapping {
       throw entry.createError("constant", "is null, but the field is required");
     }
     readCodes(entry.getMap("codes"));
+    if (hasCodes() && !field.type().hasStoredEquality()) {
+      throw entry.createError("codes", "does not apply to a field of type " + field.type());
+    }
     dateFormat = DateFormat.read(entry);
     if (dateFormat != null && (!field.type().equals(DataType.DATE) || hasCodes())) {
       throw entry.createError("format", "applies only to a DATE field without codes");
@@ -88,8 +93,9 @@ public final class FieldMapping {
             .findValue("unit", unitType)
             .map(value -> BigDecimal.valueOf((Long) value, unitType.scale()).stripTrailingZeros())
             .orElse(BigDecimal.ONE);
-    if (hasUnit() && (unit.signum() <= 0 || !field.type().isNumeric() || hasCodes())) {
-      throw entry.createError("unit", "must be positive, on a numeric field without codes");
+    if (hasUnit() && (unit.signum() <= 0 || !field.type().isExactNumeric() || hasCodes())) {
+      throw entry.createError(
+          "unit", "must be positive, on a numeric field without codes that is not DOUBLE");
     }
   }
 
@@ -122,6 +128,31 @@ public final class FieldMapping {
     dateFormat = null;
     unit = BigDecimal.ONE;
     mayBeAbsent = false;
+  }
+
+  /** Maps the elements of an array. */
+  private FieldMapping(FieldMapping array) {
+    source = array.source;
+    field =
+        new Field(
+            array.field.fragmentIndex(),
+            array.field.index(),
+            array.field.name(),
+            array.field.type().elementType(),
+            true);
+    name = array.name;
+    qualifiedName = array.qualifiedName;
+    timeZone = array.timeZone;
+    constant = null;
+    isConstant = false;
+    dateFormat = null;
+    unit = BigDecimal.ONE;
+    mayBeAbsent = false;
+  }
+
+  /** Returns the mapping of an array field's elements, as a nullable field of the same name. */
+  public FieldMapping createElementMapping() {
+    return new FieldMapping(this);
   }
 
   private static String qualifyName(Fragment fragment, Field field) {
@@ -245,7 +276,19 @@ public final class FieldMapping {
       return dateFormat.parseDate(value.toString()).toEpochDay();
     }
     DataType type = field.type();
-    if (type.isNumeric()) {
+    if (type.isArray()) {
+      FieldMapping element = createElementMapping();
+      return StoredArrays.<Object>encode(
+          type,
+          value instanceof List<?> elements
+              ? elements
+              : StoredArrays.splitElements(type.elementType(), value.toString()),
+          element::toStoredValue);
+    }
+    if (value instanceof Double number && type.isFloatingPoint()) {
+      return StoredDoubles.encode(number);
+    }
+    if (type.isExactNumeric()) {
       BigDecimal number =
           switch (value) {
             case BigDecimal decimal -> decimal;

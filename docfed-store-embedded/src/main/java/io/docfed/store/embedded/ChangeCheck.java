@@ -37,7 +37,7 @@ final class ChangeCheck {
   private static void checkValue(DocumentId id, Field field, @Nullable Object value) {
     if (!(value == null
         ? field.nullable()
-        : field.type().isText() ? value instanceof String : value instanceof Long)) {
+        : field.type().isStoredAsText() ? value instanceof String : value instanceof Long)) {
       throw new DocfedException(
           ErrorCode.INVALID_REQUEST,
           "field " + field + " of document " + id + " is not a " + field.type() + ": " + value);

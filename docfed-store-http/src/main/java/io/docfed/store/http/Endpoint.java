@@ -273,6 +273,9 @@ final class Endpoint {
   }
 
   private static @Nullable Object toExternalValue(JsonNode value, FieldMapping field) {
+    if (field.getField().type().isStructured()) {
+      return value.isMissingNode() || value.isNull() ? null : value.toString();
+    }
     if (value.isContainerNode()) {
       throw field.createValueError(value, "is not a single value");
     }

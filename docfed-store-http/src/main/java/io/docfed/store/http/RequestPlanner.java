@@ -119,6 +119,11 @@ final class RequestPlanner {
     if (entry.getBoolean(IMMUTABLE, false)) {
       immutableFields.add(field);
     }
+    if (field.type().isFloatingPoint()
+        && !Set.of(VALIDATED, IMMUTABLE).containsAll(entry.listKeys())) {
+      throw entry.createError(
+          entry.listKeys().iterator().next(), "a DOUBLE field cannot have a filter parameter");
+    }
     boolean isImmutable = immutableFields.contains(field);
     if (!entry.getBoolean(VALIDATED, false)) {
       if (isBinding) {

@@ -3,7 +3,9 @@ package io.docfed.store.mongodb;
 import com.google.common.collect.Lists;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.model.value.JsonbValue;
 import io.docfed.model.value.Row;
+import io.docfed.model.value.StoredArrays;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.StoreOptions;
 import java.math.BigDecimal;
@@ -58,7 +60,10 @@ record BsonField(FieldMapping mapping, Type type) {
     DECIMAL,
     BOOL,
     DATE,
-    OBJECT_ID;
+    OBJECT_ID,
+    ARRAY,
+    /** Any value that JSON has too. */
+    JSON;
 
     boolean isNumber() {
       return this == INT || this == LONG || this == DOUBLE || this == DECIMAL;
@@ -76,16 +81,7 @@ record BsonField(FieldMapping mapping, Type type) {
     List<Type> allowed =
         mapping.hasCodes() || mapping.getDateFormat() != null
             ? List.of(Type.STRING, Type.INT, Type.LONG)
-            : switch (dataType.kind()) {
-              case VARCHAR -> List.of(Type.STRING, Type.OBJECT_ID);
-              case BOOLEAN -> List.of(Type.BOOL, Type.STRING);
-              case INTEGER -> List.of(Type.INT, Type.LONG, Type.DOUBLE, Type.DECIMAL, Type.STRING);
-              case BIGINT -> List.of(Type.LONG, Type.INT, Type.DOUBLE, Type.DECIMAL, Type.STRING);
-              case DECIMAL -> List.of(Type.DECIMAL, Type.LONG, Type.INT, Type.DOUBLE, Type.STRING);
-              case DATE -> List.of(Type.DATE, Type.STRING);
-              case TIMESTAMP -> List.of(Type.DATE, Type.LONG, Type.STRING);
-              default -> throw dataType.createNotStoredError();
-            };
+            : listTypes(dataType);
     String name = mapping.getField().name();
     String alias = types.findString(name).orElse(allowed.getFirst().getAlias());
     Type type =
@@ -112,6 +108,29 @@ record BsonField(FieldMapping mapping, Type type) {
     return new BsonField(mapping, type);
   }
 
+  /** The first is the default. */
+  private static List<Type> listTypes(DataType dataType) {
+    return switch (dataType.kind()) {
+      case VARCHAR -> List.of(Type.STRING, Type.OBJECT_ID);
+      case BOOLEAN -> List.of(Type.BOOL, Type.STRING);
+      case INTEGER -> List.of(Type.INT, Type.LONG, Type.DOUBLE, Type.DECIMAL, Type.STRING);
+      case BIGINT -> List.of(Type.LONG, Type.INT, Type.DOUBLE, Type.DECIMAL, Type.STRING);
+      case DECIMAL -> List.of(Type.DECIMAL, Type.LONG, Type.INT, Type.DOUBLE, Type.STRING);
+      case DATE -> List.of(Type.DATE, Type.STRING);
+      case TIMESTAMP -> List.of(Type.DATE, Type.LONG, Type.STRING);
+      case DOUBLE -> List.of(Type.DOUBLE, Type.STRING);
+      case JSON -> List.of(Type.JSON, Type.STRING);
+      case ARRAY -> List.of(Type.ARRAY, Type.STRING);
+      default -> throw dataType.createNotStoredError();
+    };
+  }
+
+  /** The elements of an array have the default type. */
+  private BsonField createElementField() {
+    return new BsonField(
+        mapping.createElementMapping(), listTypes(getField().type().elementType()).getFirst());
+  }
+
   Field getField() {
     return mapping.getField();
   }
@@ -124,6 +143,7 @@ record BsonField(FieldMapping mapping, Type type) {
   boolean preservesOrder() {
     return !mapping.hasCodes()
         && mapping.getDateFormat() == null
+        && getField().type().hasStoredEquality()
         && !mapping.isConstant()
         && (type != Type.STRING || getField().type().isText());
   }
@@ -171,8 +191,17 @@ record BsonField(FieldMapping mapping, Type type) {
   }
 
   @Nullable Object readExternalValue(BsonDocument document) {
-    return switch (findValue(document, getPath())) {
+    return toExternalValue(findValue(document, getPath()));
+  }
+
+  private @Nullable Object toExternalValue(BsonValue value) {
+    return switch (value) {
       case BsonNull _ -> null;
+      case BsonValue _ when type == Type.JSON -> BsonJson.formatJson(value, mapping);
+      case BsonArray elements when type == Type.ARRAY ->
+          StoredArrays.<BsonValue>convertAll(elements, createElementField()::toExternalValue);
+      case BsonDouble number when type == Type.DOUBLE && getField().type().isFloatingPoint() ->
+          number.getValue();
       case BsonString text when type == Type.STRING -> text.getValue();
       case BsonObjectId id when type == Type.OBJECT_ID -> id.getValue().toHexString();
       case BsonBoolean flag when type == Type.BOOL -> flag.getValue();
@@ -229,15 +258,19 @@ record BsonField(FieldMapping mapping, Type type) {
       return switch (type) {
         case STRING ->
             new BsonString(
-                external instanceof BigDecimal number
-                    ? number.toPlainString()
-                    : external instanceof LocalDateTime time
-                        ? time.toInstant(ZoneOffset.UTC).toString()
-                        : external.toString());
+                getField().type().isStructured()
+                    ? (String) storedValue
+                    : external instanceof BigDecimal number
+                        ? number.toPlainString()
+                        : external instanceof LocalDateTime time
+                            ? time.toInstant(ZoneOffset.UTC).toString()
+                            : external.toString());
         case OBJECT_ID ->
             external.toString().matches("[0-9a-f]{24}")
                 ? new BsonObjectId(new ObjectId(external.toString()))
                 : null;
+        case JSON -> BsonJson.findBsonValue((JsonbValue) external);
+        case ARRAY -> findBsonArray((String) storedValue);
         case BOOL -> BsonBoolean.valueOf((Boolean) external);
         case DATE ->
             external instanceof LocalDate date
@@ -252,8 +285,10 @@ record BsonField(FieldMapping mapping, Type type) {
                     ? (Long) storedValue
                     : new BigDecimal(external.toString()).longValueExact());
         case DOUBLE ->
-            Math.absExact((Long) storedValue) < MAX_DOUBLE_VALUE
-                    && new BigDecimal(external.toString()).stripTrailingZeros().precision() <= 15
+            external instanceof Double
+                    || (Math.absExact((Long) storedValue) < MAX_DOUBLE_VALUE
+                        && new BigDecimal(external.toString()).stripTrailingZeros().precision()
+                            <= 15)
                 ? new BsonDouble(Double.parseDouble(external.toString()))
                 : null;
         case DECIMAL -> new BsonDecimal128(new Decimal128(new BigDecimal(external.toString())));
@@ -261,6 +296,19 @@ record BsonField(FieldMapping mapping, Type type) {
     } catch (ArithmeticException | NumberFormatException e) {
       return null;
     }
+  }
+
+  private @Nullable BsonArray findBsonArray(String storedValue) {
+    BsonField elementField = createElementField();
+    BsonArray array = new BsonArray();
+    for (Object element : StoredArrays.decode(getField().type(), storedValue)) {
+      BsonValue value = element == null ? BsonNull.VALUE : elementField.findBsonValue(element);
+      if (value == null) {
+        return null;
+      }
+      array.add(value);
+    }
+    return array;
   }
 
   /** Throws INVALID_REQUEST if the BSON type cannot hold the value exactly. */

@@ -7,8 +7,10 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.value.StoredDoubles;
 import io.docfed.model.value.Values;
 import io.docfed.source.mapping.DateFormat;
 import io.docfed.source.mapping.FieldMapping;
@@ -357,6 +359,9 @@ final class FilterTranslator {
     if (format != null && filter instanceof FieldFilter.In in) {
       return Filters.in(path, listValues(field, in.values()));
     }
+    if (field.type() == BsonField.Type.DOUBLE && field.getField().type().isFloatingPoint()) {
+      return translateDoubleFilter(path, filter);
+    }
     if (!field.preservesOrder()) {
       return null;
     }
@@ -376,6 +381,41 @@ final class FilterTranslator {
               ? null
               : translateIn(field, path, in.values(), includesInvalid);
     };
+  }
+
+  /**
+   * MongoDB's ranges exclude NaN. They reach one value further, because an integer or a decimal
+   * reads as the nearest double.
+   */
+  private static @Nullable Bson translateDoubleFilter(String path, FieldFilter filter) {
+    List<FieldFilter.Range> ranges =
+        switch (filter) {
+          case FieldFilter.Range range -> List.of(range);
+          case FieldFilter.In(Field field, List<Object> values) when !values.isEmpty() ->
+              values.size() > MAX_SEPARATE_RANGES
+                  ? List.of(
+                      new FieldFilter.Range(
+                          field, (Long) values.getFirst(), (Long) values.getLast()))
+                  : values.stream()
+                      .map(value -> new FieldFilter.Range(field, (Long) value, (Long) value))
+                      .toList();
+          default -> List.of();
+        };
+    List<Bson> clauses = new ArrayList<>();
+    for (FieldFilter.Range range : ranges) {
+      clauses.add(
+          Filters.and(
+              Filters.gte(path, Math.nextDown(decodeBound(range.min()))),
+              Filters.lte(path, Math.nextUp(decodeBound(range.max())))));
+    }
+    if (filter.matches(StoredDoubles.NAN)) {
+      clauses.add(Filters.eq(path, Double.NaN));
+    }
+    return clauses.isEmpty() ? null : Filters.or(clauses);
+  }
+
+  private static double decodeBound(long storedValue) {
+    return StoredDoubles.decode(Math.min(storedValue, StoredDoubles.NAN - 1));
   }
 
   private static long countTextBytes(List<Object> values) {

@@ -81,7 +81,7 @@ final class FetchQuery {
                                 scope
                                     .getTable(projection.getFragment())
                                     .getField(field)
-                                    .isVerbatimText()))
+                                    .isUnboundedText()))
             .toList();
     hasTexts = isTextByColumn.contains(true);
     idRelation =

@@ -105,10 +105,18 @@ final class OwnTables {
                 + (isIndexed
                     ? " CHECK (octet_length(%s) <= %d)".formatted(name, MAX_INDEXED_BYTES)
                     : "")
-            : mapping.hasUnit()
-                ? "numeric"
-                : type.equals(DataType.TIMESTAMP) ? "timestamptz" : type.toString();
+            : mapping.hasUnit() ? "numeric" : formatColumnType(type);
     return name + " " + sqlType + (mapping.getField().nullable() ? "" : " NOT NULL");
+  }
+
+  private static String formatColumnType(DataType type) {
+    return switch (type.kind()) {
+      case TIMESTAMP -> "timestamptz";
+      case DOUBLE -> "double precision";
+      case JSON -> "jsonb";
+      case ARRAY -> formatColumnType(type.elementType()) + "[]";
+      default -> type.toString();
+    };
   }
 
   /** Returns the declared composite indexes, and one for each declared filter. */

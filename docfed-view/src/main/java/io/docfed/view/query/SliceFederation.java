@@ -75,7 +75,7 @@ final class SliceFederation {
 
   /** Returns whether the header field is a number, or one of the values that partitions list. */
   boolean hasShortValues(Field field) {
-    return !field.type().isText() || enumeratedFields.contains(field);
+    return !field.type().isStoredAsText() || enumeratedFields.contains(field);
   }
 
   Fragment getHeader() {

@@ -79,7 +79,7 @@ final class SliceSearch {
 
   /** Returns whether a store orders by the field, and a range filter can bound it. */
   static boolean isRangeOrder(Field field) {
-    return !field.nullable() && !field.type().isText();
+    return !field.nullable() && !field.type().isStoredAsText();
   }
 
   SliceSearch restrict(Condition restriction) {

@@ -40,7 +40,7 @@ public final class HeaderBounds {
   }
 
   public static boolean canBound(Field field) {
-    return !field.type().isText() && !field.equals(Schema.VERSION_FIELD);
+    return !field.type().isStoredAsText() && !field.equals(Schema.VERSION_FIELD);
   }
 
   /** Exceeds {@link #getMax} if the field has no value. */

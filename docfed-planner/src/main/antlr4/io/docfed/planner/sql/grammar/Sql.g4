@@ -108,7 +108,8 @@ value
     | value operator='^' value                                                  # binary
     | value operator=('*' | '/' | '%') value                                    # binary
     | value operator=('+' | '-') value                                          # binary
-    | value operator=('||' | '@@' | '~' | '~*' | '!~' | '!~*' | '~~' | '~~*' | '!~~' | '!~~*')
+    | value operator=('->' | '->>' | '#>' | '#>>' | '@>' | '<@' | '&&' | '?' | '?|' | '?&'
+        | '||' | '@@' | '~' | '~*' | '!~' | '!~*' | '~~' | '~~*' | '!~~' | '!~~*')
         value                                                                   # binary
     | value operator=('~' | '~*' | '!~' | '!~*' | '~~' | '~~*' | '!~~' | '!~~*')
         quantified                                                              # quantifiedMatch

@@ -254,7 +254,11 @@ public final class SystemCatalog {
     values.putAll(Map.of("is_identity", "NO", "is_generated", "NEVER", "is_updatable", "NO"));
     values.put("is_nullable", attribute.nullable() ? "YES" : "NO");
     DataType dataType = attribute.dataType();
-    if (dataType != null && dataType.isNumeric()) {
+    if (type.isArray()) {
+      values.put("data_type", "ARRAY");
+    } else if (type == PostgresType.FLOAT8) {
+      values.putAll(Map.of("numeric_precision", Double.PRECISION, "numeric_precision_radix", 2));
+    } else if (dataType != null && dataType.isNumeric()) {
       boolean isDecimal = type == PostgresType.NUMERIC;
       values.put(
           "numeric_precision", isDecimal ? dataType.precision() : type.getLength() * Byte.SIZE);

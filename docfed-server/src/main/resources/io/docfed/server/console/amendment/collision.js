@@ -1,6 +1,7 @@
 // Describes what other amendments have done to a row since its editor was opened.
 import { createElement } from "../dom.js";
 import { createValue, formatName } from "../format.js";
+import { isSameValue } from "../values/exact-json.js";
 
 /** @param {RowEdit} edit */
 function describeResolution({ isDeleted, isReinserted }) {
@@ -41,7 +42,7 @@ export function createCollisionNote(fragment, title, edit, changedNames) {
     return null;
   }
   const entries = fragment.fields
-    .filter(({ name }) => name in original && base[name] !== original[name])
+    .filter(({ name }) => name in original && !isSameValue(base[name], original[name]))
     .map((field) => describeField(field, base, edit, changedNames));
   return entries.length > 0 ? createNote("changed", createElement("ul", entries)) : null;
 }

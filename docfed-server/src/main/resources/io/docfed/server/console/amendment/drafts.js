@@ -1,4 +1,5 @@
 // Stores each user's drafts in the browser, until they are committed or discarded, or the user signs out.
+import { parseExactJson } from "../values/exact-json.js";
 // All tabs share one draft of a document.
 
 /** Emits "outcome" after each attempt to commit, as a CustomEvent with an AmendmentOutcome. */
@@ -11,7 +12,7 @@ function getKeyPrefix(user) {
 
 /** @param {User} user @param {string} id @returns {Draft | null} */
 export function findDraft(user, id) {
-  return JSON.parse(localStorage.getItem(getKeyPrefix(user) + id) ?? "null");
+  return parseExactJson(localStorage.getItem(getKeyPrefix(user) + id) ?? "null");
 }
 
 /** @param {User} user @param {string} id @param {Draft} draft */

@@ -1,8 +1,9 @@
 // The input for one field of an amendment.
 import { createElement, generateElementId } from "../dom.js";
 import { formatName, formatValue } from "../format.js";
-import { findPartitionValues } from "../schema.js";
+import { findPartitionValues, isStructuredType } from "../schema.js";
 import { createAmendmentControl } from "../values/controls.js";
+import { parseExactJson } from "../values/exact-json.js";
 import { parseValue } from "../values/parse-value.js";
 import { createValueInput } from "../values/value-input.js";
 
@@ -63,6 +64,7 @@ export function createFieldEditor(fragment, field, edit) {
   // No typing can change a stored text of no characters into NULL.
   const nullChoice =
     field.nullable &&
+    field.type === "VARCHAR" &&
     originalValue === "" &&
     createElement("input", { type: "checkbox", checked: edit.texts[field.name] === "" });
   const isChanged = () => control.getText() !== originalText || Boolean(nullChoice && nullChoice.checked);
@@ -100,7 +102,10 @@ export function createFieldEditor(fragment, field, edit) {
     /** Returns undefined after showing a problem. */
     readValue() {
       const value = input.readValue();
-      return typeof value === "string" ? restoreLineBreaks(value, String(originalValue ?? "")) : value;
+      if (typeof value !== "string") return value;
+      return isStructuredType(field.type)
+        ? parseExactJson(control.getText())
+        : restoreLineBreaks(value, String(originalValue ?? ""));
     },
     /** @param {string} [problem] */
     showProblem: (problem) => input.showMessage({ problem }),

@@ -2,6 +2,7 @@
 import { createElement, createTable } from "../dom.js";
 import { createValue, formatName, formatValue } from "../format.js";
 import { getHeader } from "../schema.js";
+import { isSameValue } from "../values/exact-json.js";
 
 const COLUMNS = ["Part", "Field", "Before", "After", "Sources"].map((title) => ({ title }));
 
@@ -29,7 +30,7 @@ function listChangeRows(schema, { collection, key, sources, before, after }) {
     return [createCells(after ? "(added)" : "(deleted)", text, text)];
   }
   return fields
-    .filter(({ name }) => before[name] !== after[name])
+    .filter(({ name }) => !isSameValue(before[name], after[name]))
     .map(({ name, type }) =>
       createCells(formatName(name), createValue(before[name], type), createValue(after[name], type)),
     );

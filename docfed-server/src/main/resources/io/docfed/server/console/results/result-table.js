@@ -31,7 +31,7 @@ export function createResultTable(schema, columns, hasPlainHeadings) {
     } else if (name === schema.identity.name && row[name] !== null) {
       return createElement("a", { href: getDocumentLink(row[name]) }, row[name]);
     }
-    return Array.isArray(row[name]) ? formatCount(getItemCount(row, name)) : createValue(row[name], type ?? undefined);
+    return type === null ? formatCount(getItemCount(row, name)) : createValue(row[name], type);
   }
 
   /** @param {ResultRow[]} rows @param {boolean} isComplete whether every source has answered */

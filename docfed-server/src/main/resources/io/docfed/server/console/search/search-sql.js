@@ -1,5 +1,5 @@
 // Writes the SQL of a search.
-import { escapeLikePattern, isNumericType, quoteName } from "../schema.js";
+import { escapeLikePattern, isNumericType, isStructuredType, quoteName } from "../schema.js";
 
 /**
  * @typedef {{field: Field, operator: string, value: Value, typedText?: Value}} Comparison
@@ -25,6 +25,7 @@ export function listOperators({ type, nullable }) {
     ...(isNumericType(type) && NUMBER_OPERATORS),
     ...((type === "DATE" || type === "TIMESTAMP") && TIME_OPERATORS),
     ...(type === "VARCHAR" && TEXT_OPERATORS),
+    ...(isStructuredType(type) && { "@>": "includes" }),
     ...(nullable && NULL_OPERATORS),
   });
 }
@@ -109,6 +110,8 @@ export function createSearchQuery(schema, search) {
 /** Returns the statement with its values as literals, for the editor. @param {Schema} schema @param {Search} search */
 export function formatEditableSql(schema, search) {
   return formatStatements(schema, search, (value, { type }) =>
-    typeof value === "string" && !isNumericType(type) ? `'${value.replaceAll("'", "''")}'` : String(value),
+    typeof value === "string" && (type === "DOUBLE" || !isNumericType(type))
+      ? `'${value.replaceAll("'", "''")}'`
+      : String(value),
   ).sql;
 }

@@ -65,5 +65,7 @@ export function createSearchControl(field) {
 
 /** Text gets a textarea, because an input removes line breaks, also from pasted text. @param {Field} field */
 export function createAmendmentControl(field) {
-  return field.type === "VARCHAR" ? wrapInput(createElement("textarea", { rows: 1 })) : createSingleLineControl(field);
+  return ["VARCHAR", "JSON"].includes(field.type)
+    ? wrapInput(createElement("textarea", { rows: 1 }))
+    : createSingleLineControl(field);
 }

@@ -22,11 +22,12 @@ function readNumber(text, separator) {
 
 /** @param {string} type */
 function getScale(type) {
-  return Number(/,\s*(\d+)/.exec(type)?.[1] ?? 0);
+  return type === "DOUBLE" ? Infinity : Number(/,\s*(\d+)/.exec(type)?.[1] ?? 0);
 }
 
 /** @param {string} number a plain spelling @param {string} type @returns {string | undefined} */
 function findRangeProblem(number, type) {
+  if (type === "DOUBLE") return Number.isFinite(Number(number)) ? undefined : "This number is too large.";
   const [whole, fraction = ""] = number.split(".");
   const scale = getScale(type);
   if (fraction.replace(/0+$/, "").length > scale) {

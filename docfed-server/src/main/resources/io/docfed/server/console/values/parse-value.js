@@ -1,5 +1,6 @@
 // Checks typed text against a field's type, so that each problem can be shown beside its input.
-import { isNumericType } from "../schema.js";
+import { isNumericType, isStructuredType } from "../schema.js";
+import { HAS_EXACT_JSON, parseExactJson } from "./exact-json.js";
 import { parseNumber } from "./parse-number.js";
 
 const TIME_PATTERN = /^(?:[T ]([01]?\d|2[0-3]):[0-5]\d(:[0-5]\d(\.\d{1,6})?)? ?(Z|UTC|[+-]\d\d(:?\d\d)?)?)?$/i;
@@ -17,9 +18,31 @@ function parseDateTime(text, type) {
     : { problem: "Enter the whole time, such as 08:30, or no time." };
 }
 
+/** Returns the text of a SQL literal. @param {string} text @param {string} type @returns {ParsedValue} */
+function parseStructure(text, type) {
+  const problem = type === "JSON" ? 'Enter JSON, such as {"a": 1}.' : 'Enter a list, such as ["a", "b"] or [1, 2].';
+  let value;
+  try {
+    value = parseExactJson(text);
+  } catch {
+    return { problem };
+  }
+  if (!HAS_EXACT_JSON) return { problem: "This browser cannot keep the digits of JSON numbers. Use a newer one." };
+  if (type === "JSON") return { value: text };
+  if (!Array.isArray(value)) return { problem };
+  const elements = value.map((element) =>
+    typeof element === "string" ? `"${element.replace(/["\\]/g, "\\$&")}"` : JSON.stringify(element),
+  );
+  return { value: `{${elements.join(",")}}` };
+}
+
 /** Parses text that is not blank. Only a VARCHAR keeps white space around it. @param {Field} field @param {string} text @returns {ParsedValue} */
 export function parseValue({ type }, text) {
-  if (isNumericType(type)) {
+  if (isStructuredType(type)) {
+    return parseStructure(text, type);
+  } else if (type === "DOUBLE" && /^([+-]?(\d+\.?\d*e[+-]?\d+|infinity)|nan)$/i.test(text.trim())) {
+    return { value: text.trim() };
+  } else if (isNumericType(type)) {
     return parseNumber(text.trim(), type);
   } else if (type === "DATE" || type === "TIMESTAMP") {
     return parseDateTime(text.trim(), type);

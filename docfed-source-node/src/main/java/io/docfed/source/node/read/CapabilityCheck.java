@@ -69,7 +69,7 @@ public final class CapabilityCheck {
         case Output.ItemSum(Atom atom, Field field) -> {
           checkAggregate(atom);
           checkHeld(field);
-          if (!field.type().isNumeric()) {
+          if (!field.type().isExactNumeric()) {
             throw refuse("it cannot sum %s", field);
           }
         }

@@ -118,7 +118,7 @@ final class IndexPlanner {
         dimensions.add(createDimension(Kind.EQUALITY, field, getKeyCount(field)));
       } else if (schema.supports(field, FieldFilter.Operator.RANGE)
           && rowCount >= RowMatcher.MIN_SCAN_ROWS
-          && !field.type().isText()
+          && !field.type().isStoredAsText()
           && (view.fragment().isHeader() || !field.equals(view.fragment().getKeyField()))
           && !isClustered.test(field)) {
         dimensions.add(createDimension(Kind.RANGE, field, getSingleKeyCount(field)));

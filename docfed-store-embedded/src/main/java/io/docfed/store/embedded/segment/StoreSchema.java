@@ -34,7 +34,7 @@ public record StoreSchema(Schema schema, Source source) {
   }
 
   boolean needsZoneMap(Field field) {
-    return !field.type().isText()
+    return !field.type().isStoredAsText()
         && (source.capabilities().filters().containsKey(field)
             || source.capabilities().topKFields().contains(field));
   }

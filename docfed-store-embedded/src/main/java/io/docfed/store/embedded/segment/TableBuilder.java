@@ -33,7 +33,7 @@ final class TableBuilder {
         view.fields().stream()
             .map(
                 field ->
-                    field.type().isText()
+                    field.type().isStoredAsText()
                         ? new StringColumnBuilder(field, schema, maxHeapBytes)
                         : new NumberColumnBuilder(field, schema))
             .toArray(ColumnBuilder[]::new);

@@ -56,7 +56,7 @@ public final class Signature {
     prefixFields = schema.listFields(FieldFilter.Operator.PREFIX);
     rangeFields =
         schema.listFields(FieldFilter.Operator.RANGE).stream()
-            .filter(field -> !field.type().isText())
+            .filter(field -> !field.type().isStoredAsText())
             .toList();
   }
 

@@ -12,6 +12,7 @@ import io.docfed.source.mapping.IdLength;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.store.postgresql.table.CatalogColumn;
 import io.docfed.store.postgresql.table.CatalogTable;
+import io.docfed.store.postgresql.table.ColumnDecoder;
 import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;

@@ -9,13 +9,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param typeName the internal name, such as {@code int4}
  * @param sqlType the name for a cast, without length or precision
- * @param modifier PostgreSQL's encoding of the length or precision, or -1
+ * @param modifier PostgreSQL's encoding of the length or precision, or -1. That of money is the one
+ *     of a numeric column with the same scale
  * @param isDeclaredNotNull whether it has a NOT NULL constraint, enforced or not
  * @param collation the quoted name, or null if the type has none
  * @param isDeterministic whether the collation calls only identical strings equal
  * @param hasCodePointOrder whether the collation orders as the engine does
  * @param isRemote whether another server may evaluate conditions on it, with a collation of its own
  * @param isGenerated whether the database computes it from the row's other columns
+ * @param hasDecimalComma whether the session's lc_monetary reads a comma as the point of money
+ * @param element the elements of an array, as a column that is named {@link #ELEMENT_NAME}
  */
 public record CatalogColumn(
     String name,
@@ -29,7 +32,10 @@ public record CatalogColumn(
     boolean hasCodePointOrder,
     List<String> enumLabels,
     boolean isRemote,
-    boolean isGenerated) {
+    boolean isGenerated,
+    boolean hasDecimalComma,
+    @Nullable CatalogColumn element) {
+  static final String ELEMENT_NAME = "docfed_element";
   private static final int MODIFIER_OFFSET = 4;
 
   public boolean hasType(String... typeNames) {

@@ -35,11 +35,15 @@ public record CatalogTable(
   private static final String COLUMN_QUERY =
       """
       WITH RECURSIVE types AS (
-        SELECT attnum, atttypid AS type_id, atttypmod AS modifier FROM pg_attribute
+        SELECT attnum, atttypid AS type_id, atttypmod AS modifier, false AS is_element FROM pg_attribute
         WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped
         UNION ALL
-        SELECT attnum, typbasetype, typtypmod FROM types JOIN pg_type ON oid = type_id WHERE typtype = 'd')
-      SELECT a.attname, t.typname, format_type(t.oid, -1), types.modifier,
+        SELECT attnum, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
+          CASE typtype WHEN 'd' THEN typtypmod ELSE modifier END, is_element OR typtype <> 'd'
+        FROM types JOIN pg_type ON oid = type_id
+        WHERE typtype = 'd' OR (typinput = 'array_in'::regproc AND NOT is_element))
+      SELECT a.attname, t.typname, format_type(t.oid, -1),
+        CASE t.typname WHEN 'money' THEN (19 << 16) + scale(0::money::numeric) + 4 ELSE types.modifier END,
         a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
           WHERE conrelid = a.attrelid AND contype = 'n' AND conkey[1] = a.attnum AND NOT convalidated),
         CASE WHEN c.oid IS NOT NULL THEN c.oid::regcollation::text END,
@@ -49,11 +53,12 @@ public record CatalogTable(
               WHEN 'c' THEN d.datcollate IN ('C', 'POSIX') WHEN 'b' THEN true END
             FROM pg_database d WHERE d.datname = current_database())
           WHEN 'c' THEN c.collcollate IN ('C', 'POSIX') WHEN 'b' THEN true END,
-        ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid), a.attgenerated <> ''
+        ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid), a.attgenerated <> '',
+        strpos(1.5::money::text, '1,5') > 0, is_element
       FROM types JOIN pg_type t ON t.oid = type_id AND t.typtype <> 'd'
         JOIN pg_attribute a ON a.attrelid = {} AND a.attnum = types.attnum
         LEFT JOIN pg_collation c ON c.oid = a.attcollation
-      ORDER BY a.attnum""";
+      ORDER BY a.attnum, is_element DESC""";
   private static final String INDEX_QUERY =
       """
       SELECT indexrelid::regclass::text, indisunique, indpred IS NOT NULL,
@@ -115,9 +120,17 @@ public record CatalogTable(
         Sql.of(REMOTE_QUERY, selectReadRelations(Sql.of("ARRAY[{}::oid]", table)))
             .queryExists(connection);
     boolean enforcesNotNull = !kind.hasChildTables() && !isRemote;
-    Sql.of(COLUMN_QUERY, table, table)
-        .queryRows(connection, row -> readColumn(row, enforcesNotNull, isRemote))
-        .forEach(column -> columns.put(column.name(), column));
+    // The row of an array's elements precedes that of the array, which replaces it.
+    var _ =
+        Sql.of(COLUMN_QUERY, table, table)
+            .queryRows(
+                connection,
+                row -> {
+                  CatalogColumn column =
+                      readColumn(row, enforcesNotNull, isRemote, columns.get(row.getString(1)));
+                  columns.put(row.getString(1), column);
+                  return column;
+                });
     List<Index> indexes =
         Sql.of(INDEX_QUERY, table)
             .queryRows(
@@ -160,10 +173,11 @@ public record CatalogTable(
     return selectDescendants(Sql.of("ARRAY[{}]", Sql.bind(sqlName, "regclass")));
   }
 
-  private static CatalogColumn readColumn(ResultSet row, boolean enforcesNotNull, boolean isRemote)
+  private static CatalogColumn readColumn(
+      ResultSet row, boolean enforcesNotNull, boolean isRemote, @Nullable CatalogColumn element)
       throws SQLException {
     return new CatalogColumn(
-        row.getString(1),
+        row.getBoolean(12) ? CatalogColumn.ELEMENT_NAME : row.getString(1),
         row.getString(2),
         row.getString(3),
         row.getInt(4),
@@ -174,7 +188,9 @@ public record CatalogTable(
         row.getBoolean(8) && !isRemote,
         readList(row, 9),
         isRemote,
-        row.getBoolean(10));
+        row.getBoolean(10),
+        row.getBoolean(11),
+        element);
   }
 
   /** Returns a result's column of the type text[]. */

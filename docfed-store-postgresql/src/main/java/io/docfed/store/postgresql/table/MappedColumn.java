@@ -36,7 +36,17 @@ public abstract class MappedColumn implements SqlField {
       return column.hasType("uuid")
           ? new UuidColumn(mapping, column)
           : new TextColumn(mapping, column);
-    } else if (type.isNumeric()
+    } else if (type.isFloatingPoint() && column.hasType("float4", "float8")) {
+      return new DoubleColumn(mapping, column);
+    } else if (type.equals(DataType.JSON) && column.hasType("json", "jsonb")) {
+      return new JsonColumn(mapping, column);
+    } else if (type.isArray()
+        && column.element() != null
+        && ArrayColumn.supportsElement(column.element())) {
+      return new ArrayColumn(mapping, column, column.element());
+    } else if (type.isExactNumeric() && column.hasType("money")) {
+      return new MoneyColumn(mapping, column);
+    } else if (type.isExactNumeric()
         && (column.isInteger() || column.hasType("numeric", "float4", "float8"))) {
       return new NumberColumn(mapping, column);
     } else if (type.equals(DataType.BOOLEAN) && column.hasType("bool")) {
@@ -125,7 +135,13 @@ public abstract class MappedColumn implements SqlField {
       return Sql.of("NULL");
     }
     String reference = alias + "." + Sql.quoteName(column.name());
-    if (column.hasType("numeric", "float4", "float8")) {
+    if (column.element() != null) {
+      return Sql.of("{}", ArrayColumn.formatText(column.element(), reference));
+    }
+    if (column.hasType("json", "jsonb")) {
+      return Sql.of("{}", JsonColumn.formatText(reference));
+    }
+    if (column.hasType("numeric", "float4", "float8", "money")) {
       return NumberColumn.formatCanonicalNumber(column, reference);
     }
     return column.hasType("date", "timestamp", "timestamptz")

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * value passes through a double. A floating-point value is the shortest decimal that converts back
  * to it.
  */
-final class NumberColumn extends MappedColumn {
+class NumberColumn extends MappedColumn {
   private static final int REAL_DIGIT_COUNT = 6;
   private static final int DOUBLE_DIGIT_COUNT = 15;
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
@@ -46,7 +46,7 @@ final class NumberColumn extends MappedColumn {
 
   private static String formatNumber(CatalogColumn column, String reference) {
     if (!column.hasType("float4", "float8")) {
-      return reference;
+      return column.hasType("money") ? reference + "::numeric" : reference;
     }
     // The cast to numeric rounds to 6 or 15 digits. The text form has enough digits, but is never
     // halfway between two floats, so 9e9 prints as 8.999999e9. Above 1e38, where no field has

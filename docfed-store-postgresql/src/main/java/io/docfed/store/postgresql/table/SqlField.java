@@ -28,10 +28,8 @@ public interface SqlField {
   /** Returns the SQL type of {@link #getValue}. */
   String getValueType();
 
-  /**
-   * Returns whether {@link #getValue} is a text of any length, which is read without conversion.
-   */
-  default boolean isVerbatimText() {
+  /** Returns whether {@link #getValue} is a text of any length. */
+  default boolean isUnboundedText() {
     return false;
   }
 

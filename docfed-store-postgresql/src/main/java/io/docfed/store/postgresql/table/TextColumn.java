@@ -51,7 +51,7 @@ class TextColumn extends MappedColumn {
   }
 
   @Override
-  public boolean isVerbatimText() {
+  public boolean isUnboundedText() {
     return !mapping.hasCodes() && mapping.getDateFormat() == null;
   }
 
@@ -150,7 +150,7 @@ class TextColumn extends MappedColumn {
   @Override
   public void encodeValue(ResultSet row, int index, Field field, ByteWriter output)
       throws SQLException {
-    byte[] bytes = isVerbatimText() ? row.getBytes(index) : null;
+    byte[] bytes = isUnboundedText() ? row.getBytes(index) : null;
     if (bytes == null || bytes.length > Values.MAX_STRING_BYTES) {
       super.encodeValue(row, index, field, output);
     } else {

@@ -1,10 +1,12 @@
-package io.docfed.store.postgresql.capture;
+package io.docfed.store.postgresql.table;
 
 import com.google.common.base.CharMatcher;
+import io.docfed.model.DocfedException;
+import io.docfed.model.expression.ArrayText;
+import io.docfed.model.schema.DataType;
+import io.docfed.model.value.StoredArrays;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.StoredValueException;
-import io.docfed.store.postgresql.table.CatalogColumn;
-import io.docfed.store.postgresql.table.MappedColumn;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -12,6 +14,8 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Converts the text that a column's output function prints, which is what both the stream and COPY
  * send. The result equals that of a query through the field's {@link MappedColumn}.
  */
-final class ColumnDecoder {
+public final class ColumnDecoder {
   private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
   private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
   private static final int DATE_LENGTH = "2000-01-01".length();
@@ -28,7 +32,7 @@ final class ColumnDecoder {
   private final FieldMapping mapping;
   private final Function<String, Object> parser;
 
-  ColumnDecoder(FieldMapping mapping, CatalogColumn column) {
+  public ColumnDecoder(FieldMapping mapping, CatalogColumn column) {
     this.mapping = mapping;
     parser = selectParser(mapping, column);
   }
@@ -39,7 +43,21 @@ final class ColumnDecoder {
         || mapping.getField().type().isText()) {
       return selectTextCast(column);
     }
+    DataType type = mapping.getField().type();
+    if (type.isArray()) {
+      ColumnDecoder element =
+          new ColumnDecoder(
+              mapping.createElementMapping(), Objects.requireNonNull(column.element()));
+      return text ->
+          StoredArrays.<String>convertAll(splitArray(mapping, text), element::toExternalValue);
+    }
+    if (type.isFloatingPoint()) {
+      return column.hasType("float4")
+          ? text -> DoubleColumn.widenReal(Float.parseFloat(text))
+          : Double::valueOf;
+    }
     return switch (column.typeName()) {
+      case "money" -> text -> parseMoney(text, column.getScale());
       case "int2", "int4", "int8" -> Long::valueOf;
       case "float4" -> text -> shortenFloat(text, REAL_DIGITS, BigDecimal::floatValue);
       case "float8" -> text -> shortenFloat(text, DOUBLE_DIGITS, BigDecimal::doubleValue);
@@ -50,6 +68,21 @@ final class ColumnDecoder {
       case "timestamptz" -> text -> parseTime(text.replace("+00", "")).toInstant(ZoneOffset.UTC);
       default -> text -> text;
     };
+  }
+
+  private static List<@Nullable String> splitArray(FieldMapping mapping, String text) {
+    try {
+      return ArrayText.parse(text);
+    } catch (DocfedException _) {
+      throw mapping.createValueError(text, "has several dimensions, or a first index other than 1");
+    }
+  }
+
+  /** In every lc_monetary, the digits are the unscaled amount, and a negative one has - or (). */
+  private static BigDecimal parseMoney(String text, int scale) {
+    BigDecimal amount =
+        new BigDecimal(CharMatcher.inRange('0', '9').retainFrom(text)).movePointLeft(scale);
+    return CharMatcher.anyOf("-(\u2212").matchesAnyOf(text) ? amount.negate() : amount;
   }
 
   /** The cast to text of these types differs from their output. */
@@ -80,7 +113,7 @@ final class ColumnDecoder {
   }
 
   /** Throws a {@link StoredValueException} for a value that has no counterpart. */
-  @Nullable Object toExternalValue(@Nullable String text) {
+  public @Nullable Object toExternalValue(@Nullable String text) {
     if (text == null) {
       return null;
     }
@@ -92,7 +125,7 @@ final class ColumnDecoder {
   }
 
   /** Throws a {@link StoredValueException} for a value that does not fit the field. */
-  @Nullable Object toStoredValue(@Nullable String text) {
+  public @Nullable Object toStoredValue(@Nullable String text) {
     return mapping.toStoredValue(toExternalValue(text));
   }
 }
