@@ -102,7 +102,7 @@ final class SegmentSearch extends SourceSearch {
       double probeCost =
           boundIds != null
               ? ID_COST
-              : estimateProbeCost(i == 0 ? 1 : 0, (end - start) / Math.max(1, candidateCount));
+              : estimateFilterCost(i == 0 ? 1 : 0, (end - start) / Math.max(1, candidateCount));
       double cost = matchers[i].estimateCost(rowCount) + candidateCount * probeCost;
       matchCount *= candidateCount / (end - start);
       if (cost < bestCost || (driver == null && boundIds == null)) {
@@ -183,8 +183,37 @@ final class SegmentSearch extends SourceSearch {
     return rowCount + RowMatcher.estimateTestCost(documentGap * rowCount);
   }
 
-  private int filter(
-      @Nullable RowMatcher driver, @Nullable IdList boundIds, int[] ordinals, int count) {
+  /** Returns the cost for each document of a full batch, by the cheaper of the two methods. */
+  private double estimateFilterCost(int matcherIndex, double documentGap) {
+    return matcherIndex >= matchers.length
+        ? 0
+        : Math.min(
+            estimateProbeCost(matcherIndex, documentGap),
+            estimateIntersectionCost(matcherIndex, BatchSink.BATCH_SIZE, documentGap) / BatchSink.BATCH_SIZE);
+  }
+
+  private double estimateIntersectionCost(int matcherIndex, int documentCount, double documentGap) {
+    double rowsPerDocument = (double) matchers[matcherIndex].getTable().getRowCount() / source.getDocumentCount();
+    return matchers[matcherIndex].estimateIntersectionCost(
+        documentCount, Math.min(source.getDocumentCount(), documentCount * documentGap) * rowsPerDocument);
+  }
+
+  /** Scattered documents have a page of rows each, whereas their postings share a few pages. */
+  private int filterByMatcher(int matcherIndex, int[] ordinals, int count) {
+    RowMatcher matcher = matchers[matcherIndex];
+    double documentGap = Math.abs((double) ordinals[count - 1] - ordinals[0]) / count;
+    if (!planned
+        || estimateIntersectionCost(matcherIndex, count, documentGap) >= count * estimateProbeCost(matcherIndex, documentGap)) {
+      return matcher.filterDocuments(ordinals, count);
+    }
+    boolean descending = ordinals[0] > ordinals[count - 1];
+    IntArrays.reverse(ordinals, 0, descending ? count : 0);
+    int matchCount = matcher.filterByPostings(ordinals, count);
+    IntArrays.reverse(ordinals, 0, descending ? matchCount : 0);
+    return matchCount;
+  }
+
+  private int filter(@Nullable RowMatcher driver, @Nullable IdList boundIds, int[] ordinals, int count) {
     context.recordWork(BatchSink.BATCH_SIZE);
     int matchCount = firstFilter == null ? count : firstFilter.filter(ordinals, count);
     matchCount =
@@ -193,7 +222,7 @@ final class SegmentSearch extends SourceSearch {
             : matchCount;
     for (int i = 0; i < matchers.length && matchCount > 0; i++) {
       if (matchers[i] != driver) {
-        matchCount = matchers[i].filterDocuments(ordinals, matchCount);
+        matchCount = filterByMatcher(i, ordinals, matchCount);
       }
     }
     return context.filterVisible(source, ordinals, matchCount);
