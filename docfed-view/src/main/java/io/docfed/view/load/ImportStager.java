@@ -39,9 +39,6 @@ public final class ImportStager implements AutoCloseable {
   /** A larger import is better built as new slices, in parallel. */
   private static final long MAX_DOCUMENT_COUNT = 8 << 20;
 
-  /** So is one with more than this many times the documents that the process has of the view. */
-  private static final int MAX_GROWTH_FACTOR = 8;
-
   private final Map<String, StoredView> views;
   private final BuildSettings settings;
   private final Map<Key, Session> sessions = new ConcurrentHashMap<>();
@@ -120,6 +117,13 @@ public final class ImportStager implements AutoCloseable {
     closeSessions(_ -> true);
   }
 
+  /** Before its first documents, a cluster has neither searches nor a layout that fits. */
+  private boolean hasDocuments() {
+    return views.values().stream()
+        .flatMap(view -> view.listSlices().stream())
+        .anyMatch(slice -> slice.getStatistics().getDocumentCount() > 0);
+  }
+
   private static DocfedException createRefusal(String message) {
     return new DocfedException(ErrorCode.SOURCE_UNREACHABLE, message);
   }
@@ -140,17 +144,14 @@ public final class ImportStager implements AutoCloseable {
       this.key = key;
       decoder =
           new DocumentDecoder(view.getDefinition().schema(), view.getDefinition().source(), this);
-      long storedCount = 0;
+
       for (Slice slice : view.listSlices()) {
         SliceImports.Load load = slice.getImports().tryBeginLoad(key.importId());
         if (load != null) {
           parts.add(new Part(slice.getRange(), load));
-          storedCount += (long) slice.getStatistics().getDocumentCount();
         }
       }
-      remainingDocumentCount =
-          Math.clamp(
-              MAX_GROWTH_FACTOR * storedCount, settings.getMaxGapCount(), MAX_DOCUMENT_COUNT);
+      remainingDocumentCount = hasDocuments() ? MAX_DOCUMENT_COUNT : settings.getMaxGapCount();
     }
 
     synchronized void addMessage(StagingMessage message) {

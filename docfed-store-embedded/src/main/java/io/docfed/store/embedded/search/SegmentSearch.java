@@ -189,13 +189,16 @@ final class SegmentSearch extends SourceSearch {
         ? 0
         : Math.min(
             estimateProbeCost(matcherIndex, documentGap),
-            estimateIntersectionCost(matcherIndex, BatchSink.BATCH_SIZE, documentGap) / BatchSink.BATCH_SIZE);
+            estimateIntersectionCost(matcherIndex, BatchSink.BATCH_SIZE, documentGap)
+                / BatchSink.BATCH_SIZE);
   }
 
   private double estimateIntersectionCost(int matcherIndex, int documentCount, double documentGap) {
-    double rowsPerDocument = (double) matchers[matcherIndex].getTable().getRowCount() / source.getDocumentCount();
+    double rowsPerDocument =
+        (double) matchers[matcherIndex].getTable().getRowCount() / source.getDocumentCount();
     return matchers[matcherIndex].estimateIntersectionCost(
-        documentCount, Math.min(source.getDocumentCount(), documentCount * documentGap) * rowsPerDocument);
+        documentCount,
+        Math.min(source.getDocumentCount(), documentCount * documentGap) * rowsPerDocument);
   }
 
   /** Scattered documents have a page of rows each, whereas their postings share a few pages. */
@@ -203,7 +206,8 @@ final class SegmentSearch extends SourceSearch {
     RowMatcher matcher = matchers[matcherIndex];
     double documentGap = Math.abs((double) ordinals[count - 1] - ordinals[0]) / count;
     if (!planned
-        || estimateIntersectionCost(matcherIndex, count, documentGap) >= count * estimateProbeCost(matcherIndex, documentGap)) {
+        || estimateIntersectionCost(matcherIndex, count, documentGap)
+            >= count * estimateProbeCost(matcherIndex, documentGap)) {
       return matcher.filterDocuments(ordinals, count);
     }
     boolean descending = ordinals[0] > ordinals[count - 1];
@@ -213,7 +217,8 @@ final class SegmentSearch extends SourceSearch {
     return matchCount;
   }
 
-  private int filter(@Nullable RowMatcher driver, @Nullable IdList boundIds, int[] ordinals, int count) {
+  private int filter(
+      @Nullable RowMatcher driver, @Nullable IdList boundIds, int[] ordinals, int count) {
     context.recordWork(BatchSink.BATCH_SIZE);
     int matchCount = firstFilter == null ? count : firstFilter.filter(ordinals, count);
     matchCount =
