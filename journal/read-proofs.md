@@ -30,7 +30,7 @@ A read that no rule covers throws `UnprovenReadException`. Its client gets `SOUR
 
 | Proof | Why no row is skipped |
 |---|---|
-| One response | There is no boundary. |
+| One response | There is no boundary. With offsets, [that response must show](bugs/http-one-page-offset-list.md) that it is the last. |
 | Overlap: a page starts with the last record of the page before | One response shows that the records are adjacent. This needs an order in which records keep their relative positions, which `stable_order` or `monotonic` declares. It serves offsets, also within links. |
 | Keyset cursor: `stable_cursor` | The position is a value, which other records cannot move. |
 | `paging.version` is equal in all pages | All pages are from one state. |
@@ -66,7 +66,13 @@ A cursor yields, so an update can move an index entry across it. A scan is a key
 
 Every request has `Cache-Control: no-cache`. nginx ignores that by default and sends no `Age`, so a URL that no cache has seen is the only certain remedy. `CacheBypass` adds a unique parameter if a response could have been stored or has passed a known proxy, and wherever a proof compares two reads. A response that a cache evidently served all the same is refused.
 
-MongoDB reads go to the primary, whatever the URL's read preference is, and a direct connection to a secondary is refused.
+A cache that leaves no sign at all breaks HTTP twice: RFC 9111 requires `Age` on a stored response, and the request said `no-cache`. Only the owner's `cache_policy: bypass` covers it.
+
+MongoDB reads go to the primary, whatever the URL's read preference is, and a direct connection to a secondary is refused. A linearizable read [confirms that primary](bugs/mongodb-deposed-primary.md).
+
+### A collection that exceeds one fetch (C3)
+
+A version is compared within one fetch, so a continued collection could tear. It is never continued: the mediator discards a truncated document of a read-only source, and fetches it again whole. Above 16 MiB, every chunk reads the whole document and carries its hash. `LargeReadOnlyDocumentTest` switches the state before each call in turn, and that code is the same for every store.
 
 ## Options that were rejected
 

@@ -19,7 +19,7 @@
 | Walk the foreign keys in the catalog, and count the referencing rows | Needs `SELECT` on the owner's other tables, and a recursive join for cycles. It misses triggers, which legacy schemas often use instead of cascades |
 | Apply the change in the rolled-back transaction, and compare `pg_stat_get_xact_tuples_deleted` and `_updated` of all tables | Chosen. It is exact for cascades and triggers, and needs no privilege. It runs only if the tables have a trigger or a referential action |
 
-The counters include earlier transactions of the session that it has not reported yet, so they are read twice. They need `track_counts`, which autovacuum needs too; without it the check fails and says so. They do not see a trigger's writes to a foreign table. Columns are compared as text, since `json` has no equality. A volatile default is not evaluated, so that no sequence advances, and its column always counts.
+The counters include earlier transactions of the session that it has not reported yet, so they are read twice. They need `track_counts`, which autovacuum needs too; without it the check fails and says so. A foreign table has no counters, so [the lock that a write takes on it](bugs/trigger-deletes-foreign-rows.md) counts as an effect. A trigger's write to a mapped column of another source's table is refused by that table's row trigger, which `TriggerReachTest` shows. Columns are compared as text, since `json` has no equality. A volatile default is not evaluated, so that no sequence advances, and its column always counts.
 
 ## What the first version missed
 

@@ -143,17 +143,22 @@ final class PageReader {
   }
 
   /**
-   * Without a stable order, an overlap proves no adjacency, so the list must end with its first
-   * page. Returns false if that page has changed, and refuses a list that has further records.
+   * Without a stable order, an overlap proves no adjacency, so the first response itself must show
+   * that the list ends there. Returns false if the list has changed since.
    */
   private boolean isOnlyPage(ParsedPage first, ParsedPage overlapping) {
-    if (!isUnchanged(first)) {
+    boolean hasFurtherRecords = overlapping.entries().size() > 1;
+    if (!hasFurtherRecords && isEvidentlyLast(first, first)) {
+      return true;
+    }
+    if ((!hasFurtherRecords && paging.total() != null) || !isUnchanged(first)) {
       return false;
     }
-    if (overlapping.entries().size() > 1) {
-      throw createPagingRefusal();
-    }
-    return true;
+    throw hasFurtherRecords
+        ? createPagingRefusal()
+        : client.createRefusal(
+            "nothing shows that a list of %s ends with its first page; set paging.page_size or paging.total, or %s"
+                .formatted(fragment, PAGING_REMEDY));
   }
 
   private DocfedException createPagingRefusal() {

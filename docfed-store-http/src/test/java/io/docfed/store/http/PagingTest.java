@@ -283,9 +283,9 @@ class PagingTest extends LicencesFixture {
       delimiter = '|',
       textBlock =
           """
-      {type: offset, parameter: at} | 4
-      {type: offset, parameter: at} | 6
-      {type: link, next: link}      | 6
+      {type: offset, parameter: at, total: count} | 4
+      {type: offset, parameter: at, total: count} | 6
+      {type: link, next: link}                    | 6
       """)
   void losesNoRowOfAListWithoutAStableOrder(String paging, int recordCount) {
     setPaging(paging);
@@ -311,6 +311,20 @@ class PagingTest extends LicencesFixture {
     assertThat(findIds(Selection.of())).containsExactly(1, 2);
     assertThat(new HttpStoreProvider().checkSource(schema, createShard(), false))
         .anyMatch(warning -> warning.contains("paging.stable_order"));
+  }
+
+  /** Record 4 always exists. It is first only while the second page is read. */
+  @Test
+  void refusesAnOffsetListWhoseFirstPageMayBeFull() {
+    setPaging("{type: offset, parameter: at}");
+    service.setHandler(
+        call -> {
+          int offset = Integer.parseInt(call.get("at", "0"));
+          return createLinkedPage(offset == 0 ? List.of(1, 2, 3, 4) : List.of(4, 2, 3), offset);
+        });
+    assertThatThrownBy(() -> findIds(Selection.of()))
+        .isInstanceOf(UnprovenReadException.class)
+        .hasMessageContaining("paging.page_size");
   }
 
   /** The link continues after the current position of record 30, which has moved to the end. */

@@ -23,6 +23,7 @@ class MongoStore extends ScanningStore {
   final Database database;
   final List<MappedFragment> fragments;
   private final PropertyCheck properties = new PropertyCheck();
+  private final List<String> collectionNames;
   private final MajorityWait majorityWait;
   private final List<ShardMajorityWait> shardWaits;
 
@@ -39,12 +40,9 @@ class MongoStore extends ScanningStore {
     this.database = database;
     this.fragments = fragments;
     majorityWait = new MajorityWait(database);
+    collectionNames = fragments.stream().map(MappedFragment::collectionName).distinct().toList();
     shardWaits =
-        fragments.stream()
-            .map(MappedFragment::collectionName)
-            .distinct()
-            .map(name -> new ShardMajorityWait(database, name))
-            .toList();
+        collectionNames.stream().map(name -> new ShardMajorityWait(database, name)).toList();
   }
 
   @Override
@@ -52,11 +50,13 @@ class MongoStore extends ScanningStore {
     BsonDocument server = describePrimary();
     if (!supportsSnapshots) {
       if (!database.supportsSnapshots(server, fragments)) {
+        PrimaryCheck.confirmPrimary(database, server, collectionNames);
         return new MongoRecordScanner(database, resolveFragments(), properties, options.deadline());
       }
       supportsSnapshots = true;
     }
     awaitCurrentState(server, options.deadline());
+    PrimaryCheck.confirmPrimary(database, server, collectionNames);
     return new ReadOnlyScanner(database, resolveFragments(), properties, options.deadline(), true);
   }
 

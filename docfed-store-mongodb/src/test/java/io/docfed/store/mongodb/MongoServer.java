@@ -18,13 +18,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.junit.jupiter.api.Assumptions;
 
 /**
@@ -90,6 +93,39 @@ final class MongoServer {
   static MongoServer startStandalone() throws IOException {
     assumeInstalled("mongod");
     return new MongoServer();
+  }
+
+  /** Starts a replica set whose members never call an election. The first is the primary. */
+  static List<MongoServer> startReplicaSet(int memberCount) throws IOException {
+    assumeInstalled("mongod");
+    List<MongoServer> members = new ArrayList<>(List.of(new MongoServer("--replSet=docfed")));
+    MongoDatabase admin = members.getFirst().client.getDatabase("admin");
+    while (members.size() < memberCount) {
+      MongoServer member = new MongoServer();
+      member.process.destroy();
+      member.process.onExit().join();
+      member.topologyArguments = List.of("--replSet=docfed");
+      member.launch();
+      BsonDocument config =
+          admin
+              .runCommand(BsonDocument.parse("{replSetGetConfig: 1}"), BsonDocument.class)
+              .getDocument("config");
+      config
+          .getArray("members")
+          .add(
+              BsonDocument.parse(
+                  "{_id: %d, host: '127.0.0.1:%d'}".formatted(members.size(), member.port)));
+      config
+          .getDocument("settings")
+          .putAll(
+              BsonDocument.parse("{electionTimeoutMillis: 600000, heartbeatIntervalMillis: 200}"));
+      config.append("version", new BsonInt32(config.getNumber("version").intValue() + 1));
+      // A forced change makes the member a voter at once.
+      admin.runCommand(
+          new BsonDocument("replSetReconfig", config).append("force", BsonBoolean.TRUE));
+      members.add(member);
+    }
+    return members;
   }
 
   /** Restarts a standalone server as a single-member replica set. */

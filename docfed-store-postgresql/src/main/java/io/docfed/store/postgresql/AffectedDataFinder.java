@@ -47,6 +47,12 @@ final class AffectedDataFinder {
       WHERE relkind = 'r' AND relpersistence <> 't' AND deleted + updated > 0
         AND relnamespace NOT IN ('pg_catalog'::regnamespace, coalesce(to_regnamespace({}), 0))""";
 
+  /** A foreign table has no counters, but a statement that may write to it takes this lock. */
+  private static final String FOREIGN_WRITE_QUERY =
+      """
+      SELECT DISTINCT relation::regclass::text FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation
+      WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')""";
+
   /**
    * The rows of one table that this session has deleted and updated.
    *
@@ -128,7 +134,10 @@ final class AffectedDataFinder {
     return affected;
   }
 
-  private void addCountedRows(List<UnmappedData> affected) {
+  private void addCountedRows(List<UnmappedData> affected) throws SQLException {
+    for (String name : Sql.of(FOREIGN_WRITE_QUERY).queryStrings(connection)) {
+      affected.add(new UnmappedData(name, null, Action.UPDATE, 0));
+    }
     rowCounts.forEach(
         (key, count) -> affected.add(new UnmappedData(key.getKey(), null, key.getValue(), count)));
   }
