@@ -28,13 +28,25 @@ public record Capabilities(
     int maxBoundIds,
     boolean scan,
     Set<Field> bindingFields) {
+  /** Returns the capabilities of a source that declares none: all but text filters. */
+  public static Capabilities createDefault(Collection<Field> fields) {
+    return create(
+        fields,
+        Set.of(
+            FieldFilter.Operator.EQUALITY, FieldFilter.Operator.RANGE, FieldFilter.Operator.PREFIX));
+  }
+
   /** Returns the capabilities that accept every subquery on the fields. */
   public static Capabilities createUnrestricted(Collection<Field> fields) {
+    return create(fields, Set.of(FieldFilter.Operator.values()));
+  }
+
+  private static Capabilities create(Collection<Field> fields, Set<FieldFilter.Operator> operators) {
     return new Capabilities(
         fields.stream()
             .collect(
                 Collectors.toUnmodifiableMap(
-                    field -> field, _ -> Set.of(FieldFilter.Operator.values()))),
+                    field -> field, _ -> operators)),
         fields.stream()
             .filter(
                 field ->

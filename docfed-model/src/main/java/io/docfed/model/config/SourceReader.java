@@ -85,13 +85,19 @@ final class SourceReader {
     StoreConfig store =
         find("store").map(node -> readStore(node, names)).orElse(StoreConfig.EMBEDDED);
     CaptureConfig capture = readCapture(mode, store);
+    Optional<ConfigNode> textFields = find("capabilities").flatMap(node -> node.find("text"));
+    if (textFields.isPresent() && capture == null && !store.type().equals(StoreConfig.EMBEDDED_TYPE)) {
+      throw textFields.get().createError(
+          "the text capability needs an embedded store or a live source, and this store is "
+              + store.type() + "; list the fields under text_indexes of a materialized view instead");
+    }
     Source source =
         new Source(
             name,
             views,
             find("capabilities")
                 .map(node -> readCapabilities(node, names))
-                .orElseGet(() -> Capabilities.createUnrestricted(names.fields())),
+                .orElseGet(() -> Capabilities.createDefault(names.fields())),
             mode,
             ShardRange.createSingle(1),
             find("replicas").map(node -> node.asInt(1, FederationLoader.MAX_REPLICAS)).orElse(1),
@@ -171,8 +177,7 @@ final class SourceReader {
     node.checkKeys(
         "equality",
         "range",
-        "prefix",
-        "top_k",
+        "prefix", "text", "top_k",
         "count",
         "aggregates",
         "max_bound_ids",
@@ -183,7 +188,7 @@ final class SourceReader {
         Field field = names.resolve(name);
         if (field.type().isStructured()
             || (operator != FieldFilter.Operator.EQUALITY
-                && field.type().isText() != (operator == FieldFilter.Operator.PREFIX))) {
+                && field.type().isText() == (operator == FieldFilter.Operator.RANGE))) {
           throw name.createError(
               field
                   + " is "
@@ -213,7 +218,7 @@ final class SourceReader {
                 .toList(),
             names,
             filters::containsKey,
-            "listed under equality, range or prefix");
+            "listed under equality, range, prefix or text");
     return new Capabilities(
         filters,
         topKFields,

@@ -39,6 +39,7 @@ final class ViewBuilder {
   private final List<StoredExpression> expressions = new ArrayList<>();
   private final Set<List<Field>> indexes = new LinkedHashSet<>();
   private final Set<Field> prefixFields = new HashSet<>();
+private final Set<Field> textFields = new HashSet<>();
   private int headerWidth;
   private @Nullable Atom filter;
   private boolean derivesIndexes;
@@ -138,7 +139,11 @@ final class ViewBuilder {
         .forEach(prefixFields::add);
   }
 
-  void addPrefixIndex(Field field) {
+  void addTextIndex(Field field) {
+textFields.add(field);
+}
+
+void addPrefixIndex(Field field) {
     indexes.add(List.of(field));
     prefixFields.add(field);
   }
@@ -223,7 +228,10 @@ final class ViewBuilder {
       if (indexes.contains(List.of(field)) && (derivesIndexes || field.type().isText())) {
         operators.add(FieldFilter.Operator.EQUALITY);
       }
-      if (prefixFields.contains(field)) {
+      if (textFields.contains(field)) {
+operators.add(FieldFilter.Operator.TEXT);
+}
+if (prefixFields.contains(field)) {
         operators.add(FieldFilter.Operator.PREFIX);
       }
       if (!field.type().isStoredAsText() && field.index() > 0) {

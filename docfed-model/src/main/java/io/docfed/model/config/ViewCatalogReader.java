@@ -74,7 +74,7 @@ final class ViewCatalogReader {
   }
 
   private Optional<MaterializedView> readView(String name, ConfigNode entry) {
-    entry.checkKeys("fields", "where", "expressions", "indexes", "prefix_indexes", "placement");
+    entry.checkKeys("fields", "where", "expressions", "indexes", "prefix_indexes", "text_indexes", "placement");
     if (!NAME.matcher(name).matches()) {
       throw entry.createError("a materialized view's name must match " + NAME);
     }
@@ -219,15 +219,23 @@ final class ViewCatalogReader {
         builder.addIndex(fields);
       }
     }
-    for (ConfigNode name : entry.getList("prefix_indexes")) {
+    readTextFields(entry, "prefix", names, isStored).forEach(builder::addPrefixIndex);
+    readTextFields(entry, "text", names, isStored).forEach(builder::addTextIndex);
+  }
+
+  private static List<Field> readTextFields(
+      ConfigNode entry, String indexKind, FieldNames names, Predicate<ConfigNode> isStored) {
+    List<Field> fields = new ArrayList<>();
+    for (ConfigNode name : entry.getList(indexKind + "_indexes")) {
       if (isStored.test(name)) {
         Field field = names.resolve(name);
         if (!field.type().isText()) {
-          throw name.createError(field + " is " + field.type() + ", which has no prefix filter");
+          throw name.createError(field + " is " + field.type() + ", which has no " + indexKind + " filter");
         }
-        builder.addPrefixIndex(field);
+        fields.add(field);
       }
     }
+    return fields;
   }
 
   private static MaterializedView.Placement readPlacement(ConfigNode entry) {

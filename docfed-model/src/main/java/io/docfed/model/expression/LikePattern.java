@@ -56,6 +56,31 @@ final class LikePattern implements CompiledPattern {
     return (end < 0 ? prefix : prefix.substring(0, end)) + "%";
   }
 
+  /** Returns parts that every match of the pattern has, with or without regard to letter case. */
+  static List<WordPart> listWordParts(String pattern) {
+    List<WordPart> parts = new ArrayList<>();
+    List<int[]> segments = split(pattern);
+    for (int i = 0; i < segments.size(); i++) {
+      int[] symbols = segments.get(i);
+      int start = 0;
+      for (int end = 0; end <= symbols.length; end++) {
+        if (end == symbols.length || symbols[end] == ANY) {
+          parts.addAll(
+              WordPart.split(
+                  new String(symbols, start, end - start),
+                  i == 0 && start == 0,
+                  i == segments.size() - 1 && end == symbols.length));
+          start = end + 1;
+        }
+      }
+    }
+    return parts;
+  }
+
+  boolean endsWithWildcard() {
+    return suffix != null && suffix.length == 0;
+  }
+
   boolean matches(String original, WorkMeter meter) {
     String text = ignoreCase ? TextFunctions.toLowerCase(original) : original;
     meter.addWork(4L * text.length());

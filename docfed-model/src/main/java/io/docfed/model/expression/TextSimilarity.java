@@ -7,20 +7,24 @@ import java.util.stream.IntStream;
 /** The measures of PostgreSQL's extensions pg_trgm and fuzzystrmatch. */
 final class TextSimilarity {
   private static final int MAX_EDITED_LENGTH = 255;
-  private static final int CODE_POINT_BITS = 21;
-  private static final long TRIGRAM_MASK = (1L << (3 * CODE_POINT_BITS)) - 1;
-  private static final long WORD_START = ((long) ' ' << CODE_POINT_BITS) | ' ';
   private static final int WORK_PER_TRIGRAM = 64;
 
   private TextSimilarity() {}
 
   /** Returns the share of the two texts' trigrams that both have. */
   static Float computeSimilarity(String left, String right, WorkMeter meter) {
-    meter.addWork(WORK_PER_TRIGRAM * ((long) left.length() + right.length()));
-    long[] first = listTrigrams(left);
-    long[] second = listTrigrams(right);
-    long sharedCount =
-        Arrays.stream(first).filter(trigram -> Arrays.binarySearch(second, trigram) >= 0).count();
+    meter.addWork((long) WORK_PER_TRIGRAM * right.length());
+    return computeSimilarity(left, Trigrams.listDistinct(right), meter);
+  }
+
+  /** The second text is given by its sorted, distinct trigrams. */
+  static float computeSimilarity(String text, long[] second, WorkMeter meter) {
+    meter.addWork((long) WORK_PER_TRIGRAM * text.length());
+    long[] first = Trigrams.listDistinct(text);
+    int sharedCount = 0;
+    for (long trigram : first) {
+      sharedCount += Arrays.binarySearch(second, trigram) >= 0 ? 1 : 0;
+    }
     return sharedCount == 0
         ? 0
         : (float) sharedCount / (float) (first.length + second.length - sharedCount);
@@ -50,29 +54,4 @@ final class TextSimilarity {
     return (long) distances[target.length];
   }
 
-  /**
-   * Returns them sorted and distinct. Each word is in lower case, after two spaces and before one.
-   */
-  private static long[] listTrigrams(String text) {
-    long[] trigrams = new long[2 * text.length() + 1];
-    int count = 0;
-    long window = WORD_START;
-    for (int symbol : (text + " ").codePoints().toArray()) {
-      boolean isInWord = WordParser.isAlphanumeric(symbol);
-      if (isInWord || window != WORD_START) {
-        trigrams[count++] =
-            ((window << CODE_POINT_BITS) | (isInWord ? Character.toLowerCase(symbol) : ' '))
-                & TRIGRAM_MASK;
-        window = isInWord ? trigrams[count - 1] : WORD_START;
-      }
-    }
-    Arrays.sort(trigrams, 0, count);
-    int distinctCount = 0;
-    for (int i = 0; i < count; i++) {
-      if (i == 0 || trigrams[i] != trigrams[i - 1]) {
-        trigrams[distinctCount++] = trigrams[i];
-      }
-    }
-    return Arrays.copyOf(trigrams, distinctCount);
-  }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WordParser {
   private static final int MAX_LEXEME_BYTES = 2046;
-  private static final int MAX_ADDRESS_NESTING = 100;
+  
   private static final int WORK_PER_CHARACTER = 8;
   private static final String EXPONENT = "[eE][+-]?[0-9]++";
   private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]++" + EXPONENT);
@@ -66,6 +66,15 @@ public final class WordParser {
     return Character.isAlphabetic(symbol) || Character.isDigit(symbol);
   }
 
+  /**
+   * Returns true only if no letter or digit follows the lexeme in any text. One may precede every
+   * lexeme, as in {@code 1.5kg}.
+   */
+  static boolean endsWord(String lexeme) {
+    return lexeme.codePoints().allMatch(WordParser::isAlphanumeric)
+        && !SCIENTIFIC.matcher(lexeme).matches();
+  }
+
   /** Returns the end of the token. */
   private int readToken(int start) {
     int symbol = peek(start);
@@ -101,6 +110,15 @@ public final class WordParser {
 
   /** Tries the kinds of tokens that start with a letter or digit, in PostgreSQL's order. */
   private int readAlphanumeric(int start) {
+    int plainEnd = start;
+    while (plainEnd < text.length() && isAsciiAlphanumeric(text.charAt(plainEnd))) {
+      plainEnd++;
+    }
+    meter.addWork((long) WORK_PER_CHARACTER * (plainEnd - start));
+    // Most words end at a space, and need no other pattern.
+    if (plainEnd == text.length() || text.charAt(plainEnd) == ' ') {
+      return emit(start, isDigit(text.charAt(start)) ? findPlainEnd(start, plainEnd) : plainEnd);
+    }
     int end = emit(start, match(SCIENTIFIC, start));
     end = end >= 0 ? end : readAddress(start);
     end = end >= 0 ? end : emit(start, match(DECIMAL_OR_VERSION, start));
@@ -113,7 +131,7 @@ public final class WordParser {
     boolean hasDigit = skip(start, symbol -> isWordPart(symbol) && !isDigit(symbol)) < end;
     int longerEnd =
         switch (peek(end)) {
-          case '@' -> hasDigit ? findHostEnd(end + 1, 0) : -1;
+          case '@' -> hasDigit ? findHostEnd(end + 1) : -1;
           case '/' -> hasDigit || isAsciiWord ? findPathEnd(end, PathState.NAME) : -1;
           case '.' ->
               (hasDigit || isAsciiWord) && !isNumber ? findPathEnd(end, PathState.NAME) : -1;
@@ -125,6 +143,11 @@ public final class WordParser {
     return longerEnd > end || isNumber
         ? emit(start, Math.max(end, longerEnd))
         : readHyphenated(start, end);
+  }
+
+  private int findPlainEnd(int start, int wordEnd) {
+    int numberEnd = match(SCIENTIFIC, start);
+    return numberEnd >= 0 ? numberEnd : wordEnd;
   }
 
   /** Each later part must have a letter. */
@@ -149,7 +172,7 @@ public final class WordParser {
   /** Reads an email address, a host or a URL, or returns -1. */
   private int readAddress(int start) {
     int labelsEnd = skipLabels(start);
-    int emailEnd = labelsEnd > start && peek(labelsEnd) == '@' ? findHostEnd(labelsEnd + 1, 0) : -1;
+    int emailEnd = labelsEnd > start && peek(labelsEnd) == '@' ? findHostEnd(labelsEnd + 1) : -1;
     if (emailEnd >= 0) {
       return emit(start, emailEnd);
     }
@@ -161,17 +184,24 @@ public final class WordParser {
   }
 
   /** Returns -1 unless the token at start is a host, and not itself an email address. */
-  private int findHostEnd(int start, int depth) {
-    if (depth > MAX_ADDRESS_NESTING) {
-      throw new DocfedException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "a word has more than " + MAX_ADDRESS_NESTING + " parts separated by @");
-    }
+  private int findHostEnd(int start) {
     int labelsEnd = skipLabels(start);
-    int end = match(SCIENTIFIC, start) >= 0 ? -1 : findDomainEnd(start, labelsEnd);
-    return end >= 0 && peek(labelsEnd) == '@' && findHostEnd(labelsEnd + 1, depth + 1) >= 0
-        ? -1
-        : end;
+    int end = findOwnHostEnd(start, labelsEnd);
+    // In a chain of hosts joined by @, each is an address exactly if the next one is not.
+    boolean isHost = end >= 0;
+    while (end >= 0 && peek(labelsEnd) == '@') {
+      int nextStart = labelsEnd + 1;
+      labelsEnd = skipLabels(nextStart);
+      if (findOwnHostEnd(nextStart, labelsEnd) < 0) {
+        break;
+      }
+      isHost = !isHost;
+    }
+    return isHost ? end : -1;
+  }
+
+  private int findOwnHostEnd(int start, int labelsEnd) {
+    return match(SCIENTIFIC, start) >= 0 ? -1 : findDomainEnd(start, labelsEnd);
   }
 
   /** Skips ASCII letters and digits, with single dots, hyphens and underscores between them. */

@@ -29,21 +29,21 @@ final class WordQuery implements CompiledPattern {
 
   private final Set<String> lexemes = new HashSet<>();
   private final String source;
-  private final WorkMeter meter;
+  
   private long lexemeCount;
 
   /** The function is websearch_to_tsquery, plainto_tsquery or phraseto_tsquery. */
   WordQuery(String function, String source, WorkMeter meter) {
     this.source = source;
-    this.meter = meter;
+    
     switch (function) {
-      case "plainto_tsquery" -> parseWords(source).forEach(word -> addPhrase(List.of(word), false));
-      case "phraseto_tsquery" -> addPhrase(parseWords(source), false);
-      default -> parseWebSearch();
+      case "plainto_tsquery" -> parseWords(source, meter).forEach(word -> addPhrase(List.of(word), false));
+      case "phraseto_tsquery" -> addPhrase(parseWords(source, meter), false);
+      default -> parseWebSearch(meter);
     }
   }
 
-  boolean matches(String text) {
+  boolean matches(String text, WorkMeter meter) {
     Map<String, Set<Integer>> positions = new HashMap<>();
     int[] position = {0};
     WordParser.parse(
@@ -58,13 +58,35 @@ final class WordQuery implements CompiledPattern {
             }
           }
         });
+    for (List<Phrase> phrases : alternatives) {
+      boolean holds = !phrases.isEmpty();
+      for (int i = 0; holds && i < phrases.size(); i++) {
+        holds = occurs(phrases.get(i).lexemes(), positions, meter) != phrases.get(i).isNegated();
+      }
+      if (holds) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean hasNegation() {
+    return alternatives.stream().flatMap(List::stream).anyMatch(Phrase::isNegated);
+  }
+
+  /** Returns, for each alternative that can match, the parts that each of its matches has. */
+  List<List<WordPart>> listWordParts() {
     return alternatives.stream()
-        .anyMatch(
+        .filter(phrases -> !phrases.isEmpty())
+        .map(
             phrases ->
-                !phrases.isEmpty()
-                    && phrases.stream()
-                        .allMatch(
-                            phrase -> occurs(phrase.lexemes(), positions) != phrase.isNegated()));
+                phrases.stream()
+                    .filter(phrase -> !phrase.isNegated())
+                    .flatMap(phrase -> phrase.lexemes().stream())
+                    .flatMap(
+                        lexeme -> WordPart.split(lexeme, false, WordParser.endsWord(lexeme)).stream())
+                    .toList())
+        .toList();
   }
 
   @Override
@@ -72,10 +94,10 @@ final class WordQuery implements CompiledPattern {
     return SqlValues.estimateBytes(source) + BYTES_PER_LEXEME * lexemeCount;
   }
 
-  private boolean occurs(List<String> phrase, Map<String, Set<Integer>> positions) {
+  private static boolean occurs(List<String> phrase, Map<String, Set<Integer>> positions, WorkMeter meter) {
     Set<Integer> starts = positions.getOrDefault(phrase.getFirst(), Set.of());
     meter.addWork(16L * (1 + starts.size()) * phrase.size());
-    return starts.stream()
+    return phrase.size() == 1 ? !starts.isEmpty() : starts.stream()
         .anyMatch(
             start ->
                 IntStream.range(1, phrase.size())
@@ -84,7 +106,7 @@ final class WordQuery implements CompiledPattern {
   }
 
   /** Terms are words or quoted phrases. A minus negates one, and "or" separates alternatives. */
-  private void parseWebSearch() {
+  private void parseWebSearch(WorkMeter meter) {
     boolean followsTerm = false;
     boolean isNegated = false;
     for (int index = 0; index < source.length(); ) {
@@ -101,7 +123,7 @@ final class WordQuery implements CompiledPattern {
         index++;
       } else {
         int end = findTermEnd(index);
-        addPhrase(parseWords(source.substring(symbol == '"' ? index + 1 : index, end)), isNegated);
+        addPhrase(parseWords(source.substring(symbol == '"' ? index + 1 : index, end), meter), isNegated);
         followsTerm = true;
         isNegated = false;
         index = symbol == '"' ? end + 1 : end;
@@ -137,7 +159,7 @@ final class WordQuery implements CompiledPattern {
     return Character.isWhitespace(symbol) || IGNORED_OPERATORS.indexOf(symbol) >= 0;
   }
 
-  private List<String> parseWords(String text) {
+  private List<String> parseWords(String text, WorkMeter meter) {
     List<String> words = new ArrayList<>();
     WordParser.parse(
         text,

@@ -1,4 +1,5 @@
 package io.docfed.model.subquery;
+import io.docfed.model.expression.TextPattern;
 
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
@@ -18,6 +19,7 @@ public sealed interface FieldFilter {
       case In in -> new In(other, in.values());
       case Range range -> new Range(other, range.min(), range.max());
       case Prefix prefix -> new Prefix(other, prefix.prefix());
+case Text text -> new Text(other, text.pattern());
     };
   }
 
@@ -49,6 +51,7 @@ public sealed interface FieldFilter {
                   ? wider.min() <= range.min() && range.max() <= wider.max()
                   : range.min() == range.max() && other.matches(range.min());
           case Prefix prefix -> other instanceof Prefix && other.matches(prefix.prefix());
+case Text _ -> equals(other);
         };
   }
 
@@ -65,6 +68,7 @@ public sealed interface FieldFilter {
               other instanceof Prefix second
                   ? !matches(second.prefix()) && !second.matches(prefix.prefix())
                   : other.excludes(this);
+case Text _ -> other instanceof In && other.excludes(this);
         };
   }
 
@@ -72,8 +76,9 @@ public sealed interface FieldFilter {
   enum Operator {
     EQUALITY,
     RANGE,
-    PREFIX
-  }
+PREFIX,
+TEXT
+}
 
   /** Equality with any of the values, which the constructor sorts and deduplicates. */
   record In(Field field, List<Object> values) implements FieldFilter {
@@ -159,6 +164,24 @@ public sealed interface FieldFilter {
     @Override
     public String toString() {
       return field + " LIKE " + format(field, prefix + "%");
+    }
+  }
+
+  /** A substring, word or similarity search in a VARCHAR field. Only embedded stores accept it. */
+  record Text(Field field, TextPattern pattern) implements FieldFilter {
+    @Override
+    public Operator getOperator() {
+      return Operator.TEXT;
+    }
+
+    @Override
+    public boolean matches(@Nullable Object storedValue) {
+      return storedValue instanceof String value && pattern.matches(value);
+    }
+
+    @Override
+    public String toString() {
+      return pattern.format(field.toString());
     }
   }
 

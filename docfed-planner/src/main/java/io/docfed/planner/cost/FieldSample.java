@@ -1,4 +1,8 @@
 package io.docfed.planner.cost;
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.CacheBuilder;
+import io.docfed.model.expression.TextPattern;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -13,6 +17,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The sample of one field's values. */
 final class FieldSample {
+  /** Bound the planning time of a text filter, which is evaluated on the sample. */
+  private static final int MAX_TESTED_TEXT_COUNT = 128;
+
+  private static final int MAX_TESTED_TEXT_LENGTH = 256;
+  private static final int MAX_CACHED_PATTERN_COUNT = 256;
+
+  private final LoadingCache<TextPattern, Double> textFractions =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_CACHED_PATTERN_COUNT)
+          .build(CacheLoader.from(this::estimateTextFraction));
+
   /** The counts of text values. Numbers are counted in their sorted array. */
   private final Multiset<String> textCounts = HashMultiset.create();
 
@@ -71,9 +86,25 @@ final class FieldSample {
             yield fraction;
           }
           case FieldFilter.Range range -> toFraction(countBetween(range.min(), range.max()));
-          case FieldFilter.Prefix(Field _, String prefix) ->
+          case FieldFilter.Text(Field _, TextPattern pattern) -> textFractions.getUnchecked(pattern);
+case FieldFilter.Prefix(Field _, String prefix) ->
               toFraction(countTextsBelow(prefix + Character.MAX_VALUE) - countTextsBelow(prefix));
         });
+  }
+
+  private double estimateTextFraction(TextPattern pattern) {
+    int stride = Math.ceilDiv(sortedTexts.length, MAX_TESTED_TEXT_COUNT);
+    int count = 0;
+    for (int i = 0; i < sortedTexts.length; i += stride) {
+      String text = sortedTexts[i];
+      count +=
+          text.length() <= MAX_TESTED_TEXT_LENGTH
+                  && pattern.mayMatch(pattern.findParts(text))
+                  && pattern.matches(text)
+              ? 1
+              : 0;
+    }
+    return toFraction(count) * stride;
   }
 
   private double toFraction(int count) {

@@ -1,4 +1,7 @@
 package io.docfed.planner.rewrite;
+import com.google.common.collect.ImmutableList;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FieldFilter;
@@ -12,8 +15,7 @@ public final class FieldFilters {
   private FieldFilters() {}
 
   /**
-   * Returns the equivalent conjunction with one filter for each field, or null if it is
-   * unsatisfiable.
+   * Returns the equivalent conjunction with one filter for each field, followed by the text filters, or null if it is unsatisfiable.
    */
   public static @Nullable List<FieldFilter> intersect(List<FieldFilter> filters) {
     if (filters.size() < 2) {
@@ -21,13 +23,25 @@ public final class FieldFilters {
     }
     Map<Field, FieldFilter> filtersByField = new LinkedHashMap<>();
     for (FieldFilter filter : filters) {
+      if (filter instanceof FieldFilter.Text) {
+        continue;
+      }
       FieldFilter previous = filtersByField.get(filter.field());
       if (previous != null && previous.excludes(filter)) {
         return null;
       }
       filtersByField.put(filter.field(), previous == null ? filter : intersect(previous, filter));
     }
-    return List.copyOf(filtersByField.values());
+    Set<FieldFilter> textFilters = new LinkedHashSet<>();
+    for (FieldFilter filter : filters) {
+      if (filter instanceof FieldFilter.Text) {
+        textFilters.add(filter);
+      }
+    }
+    return ImmutableList.<FieldFilter>builder()
+        .addAll(filtersByField.values())
+        .addAll(textFilters)
+        .build();
   }
 
   private static FieldFilter intersect(FieldFilter left, FieldFilter right) {

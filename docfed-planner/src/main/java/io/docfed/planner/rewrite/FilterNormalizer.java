@@ -153,7 +153,17 @@ public final class FilterNormalizer {
         && extractor.evaluate(right) instanceof String text) {
       return compareTextIdentity(negated ? operator.negate() : operator, DocumentId.of(text));
     }
-    return normalizeResidual(negated ? new Expression.Not(predicate) : predicate);
+    Condition residual = normalizeResidual(negated ? new Expression.Not(predicate) : predicate);
+    List<FieldFilter> textFilters =
+        negated || !(residual instanceof Condition.Residual)
+            ? null
+            : new TextFilterExtractor(
+                    extractor,
+                    operand -> operand instanceof Expression.HeaderField(Field field) ? field : null)
+                .extract(predicate);
+    return textFilters == null
+        ? residual
+        : Condition.allOf(textFilters.stream().map(this::toCondition).toList());
   }
 
   /** A read-only source's values are not checked in advance, unless they are asserted valid. */
@@ -199,7 +209,8 @@ public final class FilterNormalizer {
               : new Condition.IdWithin(
                   IdRange.closed(
                       DocumentId.of(Math.max(0, range.min())), DocumentId.of(range.max())));
-      case FieldFilter.Prefix prefix ->
+      case FieldFilter.Text _ -> throw new IllegalArgumentException("the identity has no " + filter);
+case FieldFilter.Prefix prefix ->
           new Condition.IdWithin(
               new IdRange(DocumentId.of(prefix.prefix()), findPrefixEnd(prefix.prefix())));
     };

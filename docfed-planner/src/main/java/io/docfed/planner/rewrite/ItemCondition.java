@@ -100,6 +100,11 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
         return new ItemCondition(
             filters.stream().map(filter -> Atom.of(collection, filter)).toList(), true);
       }
+      List<FieldFilter> textFilters =
+          negated ? null : new TextFilterExtractor(extractor, this::resolveField).extract(predicate);
+      if (textFilters != null) {
+        return new ItemCondition(List.of(new Atom(collection, textFilters)), true);
+      }
       if (!negated
           && predicate instanceof Expression.Like like
           && !like.ignoreCase()

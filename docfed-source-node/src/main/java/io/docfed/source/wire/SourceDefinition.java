@@ -64,7 +64,7 @@ public record SourceDefinition(Schema schema, Source source) {
         new Source(
             source.name(),
             views,
-            Capabilities.createUnrestricted(
+            Capabilities.createDefault(
                 views.stream().flatMap(view -> view.fields().stream()).toList()),
             source.mode(),
             source.ranges(),

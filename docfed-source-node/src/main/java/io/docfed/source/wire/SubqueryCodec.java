@@ -1,4 +1,5 @@
 package io.docfed.source.wire;
+import io.docfed.model.expression.TextPattern;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -154,6 +155,11 @@ public final class SubqueryCodec {
         output.writeSignedVarLong(range.max());
       }
       case FieldFilter.Prefix prefix -> output.writeString(prefix.prefix());
+      case FieldFilter.Text(_, TextPattern pattern) -> {
+        output.writeString(pattern.getKind().name());
+        output.writeString(pattern.getSource());
+        output.writeVarLong(Float.floatToIntBits(pattern.getMinSimilarity()));
+      }
     }
   }
 
@@ -277,6 +283,7 @@ public final class SubqueryCodec {
       case RANGE ->
           new FieldFilter.Range(field, input.readSignedVarLong(), input.readSignedVarLong());
       case PREFIX -> new FieldFilter.Prefix(field, input.readString());
+      case TEXT -> new FieldFilter.Text(field, new TextPattern(TextPattern.Kind.valueOf(input.readString()), input.readString(), Float.intBitsToFloat(input.readVarInt())));
     };
   }
 

@@ -75,7 +75,7 @@ public final class IndexRecommendation {
         .capabilities()
         .filters()
         .entrySet()
-        .containsAll(Capabilities.createUnrestricted(fields).filters().entrySet());
+        .containsAll(Capabilities.createDefault(fields).filters().entrySet());
   }
 
   private static boolean accepts(Source source, FieldMapping field, FieldFilter.Operator operator) {

@@ -1,4 +1,5 @@
 package io.docfed.store.embedded;
+import io.docfed.model.expression.WorkMeter;
 
 import com.google.common.annotations.VisibleForTesting;
 import io.docfed.model.change.DocumentChange;
@@ -283,9 +284,8 @@ final class EmbeddedStore implements Store {
   private <T> T runRead(ReadOptions options, BiFunction<StoreState, ReadContext, T> reader) {
     scrubber.verifyChecksums();
     try (StateHolder.Lease lease = holder.acquire()) {
-      return directory
-          .validator()
-          .runRead(() -> reader.apply(lease.state(), new ReadContext(options, prefetcher)));
+      // The meter ends a text filter at the deadline.
+return WorkMeter.getCurrent(options.deadline()).runMetered(() -> directory.validator().runRead(() -> reader.apply(lease.state(), new ReadContext(options, prefetcher))));
     }
   }
 }

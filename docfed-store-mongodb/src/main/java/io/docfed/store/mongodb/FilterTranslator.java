@@ -127,7 +127,7 @@ final class FilterTranslator {
         && switch (filter) {
           case FieldFilter.In in -> in.values().size() <= 1;
           case FieldFilter.Range range -> range.min() >= range.max();
-          case FieldFilter.Prefix _ -> false;
+          case FieldFilter.Prefix _, FieldFilter.Text _ -> false;
         };
   }
 
@@ -366,7 +366,8 @@ final class FilterTranslator {
       return null;
     }
     return switch (filter) {
-      case FieldFilter.Prefix prefix ->
+      case FieldFilter.Text _ -> null;
+case FieldFilter.Prefix prefix ->
           field.type() == BsonField.Type.STRING
               ? matchPrefix(path, prefix.truncatePrefix(MAX_PREFIX_CODE_POINTS))
               : null;

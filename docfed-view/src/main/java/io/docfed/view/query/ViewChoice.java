@@ -1,4 +1,7 @@
 package io.docfed.view.query;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.Atom;
+import java.util.stream.Stream;
 
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.schema.Field;
@@ -21,6 +24,8 @@ record ViewChoice(
     List<Condition> translated,
     List<Condition> remaining,
     boolean holdsOutput) {
+private static final int TEXT_GAP_WEIGHT = 4;
+
 
   /**
    * Returns null unless the conjuncts that the view evaluates imply its filter, and rowFilter. If
@@ -65,6 +70,34 @@ record ViewChoice(
     }
     return new ViewChoice(
         view, covered, translated, remaining, outputFields.stream().allMatch(view::holds));
+  }
+
+  /**
+   * Ranks the choices for one search, the best lowest. A text filter that is left to the sources
+   * usually has its values fetched, so it weighs more than any other gap.
+   */
+  int getRank() {
+    long leftTextCount = remaining.stream().flatMap(ViewChoice::streamTextFilters).count();
+    long scannedTextCount =
+        covered.stream()
+            .flatMap(ViewChoice::streamTextFilters)
+            .filter(filter -> !view.source().capabilities().accepts(filter))
+            .count();
+    boolean scansText = scannedTextCount > 0 && view.filter() == null;
+    return 2 * (countGaps() + TEXT_GAP_WEIGHT * (int) leftTextCount) + (scansText ? 1 : 0);
+  }
+
+  private static Stream<FieldFilter> streamTextFilters(Condition condition) {
+    return switch (condition) {
+      case Condition.Match(Atom atom) ->
+          atom.filters().stream().filter(FieldFilter.Text.class::isInstance);
+      case Condition.NoMatch(Atom atom) -> streamTextFilters(new Condition.Match(atom));
+      case Condition.All(List<Condition> operands) ->
+          operands.stream().flatMap(ViewChoice::streamTextFilters);
+      case Condition.Any(List<Condition> operands) ->
+          operands.stream().flatMap(ViewChoice::streamTextFilters);
+      default -> Stream.empty();
+    };
   }
 
   /** Returns the number of query parts that the view leaves to the sources. */

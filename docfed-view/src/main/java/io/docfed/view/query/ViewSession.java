@@ -243,8 +243,7 @@ final class ViewSession implements ViewAccess.Session {
       if (choice != null
           && (choice.countGaps() == 0 || planner.isServed(view))
           && (best == null
-              || choice.countGaps() < best.countGaps()
-              || (choice.countGaps() == best.countGaps()
+              || choice.getRank() < best.getRank() || (choice.getRank() == best.getRank()
                   && planner.compareViews(view, best.view()) < 0))) {
         best = choice;
       }

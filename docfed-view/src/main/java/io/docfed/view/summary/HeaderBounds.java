@@ -77,7 +77,7 @@ public final class HeaderBounds {
               && values.getFirst() instanceof Long min
               && values.getLast() instanceof Long max
               && (min > getMax(field) || max < getMin(field));
-      case FieldFilter.Prefix _ -> false;
+      case FieldFilter.Prefix _, FieldFilter.Text _ -> false;
     };
   }
 

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Strings as codes into a sorted dictionary. The code after the last one is null. */
-final class DictionaryColumn implements StoredColumn {
+final class DictionaryColumn implements StringColumn {
   private static final int MAX_CACHED_STRINGS = 1024;
   private static final int MAX_CACHED_BYTES = 64 << 10;
 
@@ -40,7 +40,13 @@ final class DictionaryColumn implements StoredColumn {
         sections);
   }
 
-  StringTable getDictionary() {
+  @Override
+public BitField getEntryCodes() {
+return codes;
+}
+
+@Override
+public StringTable getEntries() {
     return dictionary;
   }
 

@@ -110,6 +110,14 @@ final class IndexPlanner {
     return List.copyOf(indexes);
   }
 
+  static List<SegmentLayout.TextIndexLayout> planTextIndexes(
+      StoreSchema schema, FragmentView view, int rowCount) {
+    return view.fields().stream()
+        .filter(field -> rowCount >= RowMatcher.MIN_SCAN_ROWS && schema.supports(field, FieldFilter.Operator.TEXT))
+        .map(field -> new SegmentLayout.TextIndexLayout(field.index(), TextIndex.ANALYZER_VERSION))
+        .toList();
+  }
+
   private void addDerivedIndexes(Predicate<Field> isClustered) {
     List<Dimension> dimensions = new ArrayList<>();
     for (Field field : view.fields()) {

@@ -38,7 +38,7 @@ final class KeyMapping {
     long span =
         switch (column) {
           case NumberColumn numbers -> numbers.getMax() - min;
-          case DictionaryColumn strings -> Math.max(0, strings.getDictionary().size() - 1);
+          case DictionaryColumn strings -> Math.max(0, strings.getEntries().size() - 1);
           case TextColumn _ -> Integer.MAX_VALUE;
         };
     max = min + span;

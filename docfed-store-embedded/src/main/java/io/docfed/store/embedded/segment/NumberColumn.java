@@ -133,7 +133,7 @@ public final class NumberColumn implements StoredColumn {
                       .mapToLong(value -> (Long) value)
                       .filter(value -> min <= value && value <= max)
                       .toArray());
-          case FieldFilter.Prefix _ -> null;
+          case FieldFilter.Prefix _, FieldFilter.Text _ -> null;
         };
     if (compiled == null || hasNulls) {
       return compiled == null ? null : compiled.excludeNulls();

@@ -34,6 +34,9 @@ public final class RowMatcher {
   private @Nullable List<PostingLists> candidates;
   private @Nullable DocumentProbe probe;
 
+/** The most selective lookup in a text index. Set with candidates. */
+private @Nullable TextLookup textLookup;
+
   public RowMatcher(Table table, List<PreparedFilter> preparedFilters, Prefetcher prefetcher) {
     this.table = table;
     this.prefetcher = prefetcher;
@@ -114,7 +117,9 @@ public final class RowMatcher {
     for (PostingLists lists : getCandidates()) {
       postingCount = Math.min(postingCount, lists.getPostingCount());
     }
-    return unsatisfiable ? 0 : (double) postingCount * rowCount / table.getRowCount();
+    double matchCount =
+        textLookup == null ? postingCount : Math.min(postingCount, textLookup.estimateMatchCount());
+    return unsatisfiable ? 0 : matchCount * rowCount / table.getRowCount();
   }
 
   /** Estimates the cost of testing a row, if the tested rows lie rowGap apart. */
@@ -125,8 +130,7 @@ public final class RowMatcher {
   /** Estimates the cost of {@link #scan} over rowCount rows, in postings read. */
   public double estimateCost(double rowCount) {
     PostingLists lists = chooseLists(rowCount);
-    return lists == null
-        ? rowCount * SCAN_COST
+    return lists == null ? estimateCostWithoutLists(rowCount)
         : lists.estimateCost(rowCount / table.getRowCount());
   }
 
@@ -149,6 +153,10 @@ public final class RowMatcher {
           descending,
           (rows, count, testMask) ->
               sink.accept(rows, filterMasked(selected.getResiduals(), rows, count, testMask)));
+    }
+    if (textLookup != null) {
+      return textLookup.scan(
+          from, to, descending, (rows, count) -> sink.accept(rows, filterScattered(predicates, rows, count)));
     }
     int[] rows = new int[BatchSink.BATCH_SIZE];
     int start = from;
@@ -328,8 +336,8 @@ public final class RowMatcher {
   /** Returns the cheapest lists for rowCount consecutive rows, or null if a scan is cheaper. */
   private @Nullable PostingLists chooseLists(double rowCount) {
     PostingLists best = null;
-    double bestCost = rowCount * SCAN_COST;
-    for (PostingLists lists : getCandidates()) {
+    List<PostingLists> choices = getCandidates();
+double bestCost = estimateCostWithoutLists(rowCount); for (PostingLists lists : choices) {
       double cost = lists.estimateCost(rowCount / table.getRowCount());
       if (cost < bestCost) {
         best = lists;
@@ -339,10 +347,25 @@ public final class RowMatcher {
     return best;
   }
 
+  private double estimateCostWithoutLists(double rowCount) {
+    return textLookup == null ? rowCount * SCAN_COST : textLookup.estimateCost(rowCount);
+  }
+
+  private void chooseTextLookup() {
+    for (int i = 0; !unsatisfiable && i < predicates.length; i++) {
+      TextLookup lookup = predicates[i] instanceof TextPredicate text ? text.findLookup() : null;
+      if (lookup != null
+          && (textLookup == null || lookup.estimateMatchCount() < textLookup.estimateMatchCount())) {
+        textLookup = lookup;
+      }
+    }
+  }
+
   /** Looks up the indexes on first use, which a probe of a few small documents never reaches. */
   private List<PostingLists> getCandidates() {
     if (candidates == null) {
       candidates = new ArrayList<>(2);
+chooseTextLookup();
       List<PostingIndex.Lookup> lookups = new ArrayList<>();
       for (int i = 0; !unsatisfiable && i < table.getIndexes().size(); i++) {
         PostingIndex.Lookup lookup = table.getIndexes().get(i).planLookup(filters);

@@ -1,4 +1,7 @@
 package io.docfed.store.embedded.segment;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -38,7 +41,12 @@ record SegmentLayout(
       int maxOrdinalDelta,
       List<ColumnLayout> columns,
       List<List<IndexPart>> indexes,
-      List<Sum> sums) {}
+      List<Sum> sums,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<TextIndexLayout> textIndexes) {}
+
+  /** Describes a {@link TextIndex}. Its sizes follow from those of the column. */
+  record TextIndexLayout(int fieldIndex, int analyzerVersion) {}
 
   /** One field of an index, whose values map to keyCount keys. */
   record IndexPart(int fieldIndex, int keyCount) {}

@@ -110,7 +110,7 @@ public final class SegmentReindexer {
         table.maxOrdinalDelta(),
         table.columns(),
         indexes,
-        table.sums());
+        table.sums(), IndexPlanner.planTextIndexes(schema, getView(table), table.rowCount()));
   }
 
   private static boolean isClustered(Table table, Field field) {

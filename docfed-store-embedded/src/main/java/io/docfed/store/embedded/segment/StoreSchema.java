@@ -69,14 +69,19 @@ public record StoreSchema(Schema schema, Source source) {
     return "rules=%s filters=%s bindings=%s indexes=%s zones=%s sums=%s"
             .formatted(
                 derivesIndexes() ? IndexPlanner.PLANNER_VERSION : "none",
-                Arrays.stream(FieldFilter.Operator.values()).map(this::listFields).toList(),
+                Arrays.stream(FieldFilter.Operator.values()).filter(operator -> operator != FieldFilter.Operator.TEXT).map(this::listFields).toList(),
                 capabilities.scan()
                     ? "none"
                     : fields.stream().filter(capabilities.bindingFields()::contains).toList(),
                 getViews().stream().map(this::getCompositeIndexes).toList(),
                 fields.stream().filter(this::needsZoneMap).toList(),
                 fields.stream().filter(this::needsStoredSum).toList())
-        + describeDroppedParts();
+        + describeTextIndexes() + describeDroppedParts();
+  }
+
+  private String describeTextIndexes() {
+    List<Field> fields = listFields(FieldFilter.Operator.TEXT);
+    return fields.isEmpty() ? "" : " text=" + fields + " analyzer=" + TextIndex.ANALYZER_VERSION;
   }
 
   /** Makes the segments outdated that may hold the values of a dropped part. */

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One field of a table's rows. */
-public sealed interface StoredColumn permits NumberColumn, DictionaryColumn, TextColumn {
+public sealed interface StoredColumn permits NumberColumn, StringColumn {
   boolean hasNulls();
 
   boolean isNull(int row);

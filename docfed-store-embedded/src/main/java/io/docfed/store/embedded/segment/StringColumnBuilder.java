@@ -106,8 +106,8 @@ final class StringColumnBuilder implements ColumnBuilder {
     column = target;
     codes =
         target instanceof DictionaryColumn strings
-            ? Objects.requireNonNull(values).writeSorted(strings.getDictionary())
-            : heads.writeSorted(((TextColumn) target).getHeads());
+            ? Objects.requireNonNull(values).writeSorted(strings.getEntries())
+            : heads.writeSorted(((TextColumn) target).getEntries());
   }
 
   @Override

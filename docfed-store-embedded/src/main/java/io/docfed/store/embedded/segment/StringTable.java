@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 /** Sorted distinct strings, whose codes are their ranks, with a hash table from string to code. */
 final class StringTable {
   private final int size;
+private final long byteCount;
   private final Memory memory;
   private final long bytesOffset;
   private final PackedArray offsets;
@@ -16,6 +17,7 @@ final class StringTable {
 
   StringTable(SegmentLayout.Strings layout, SectionAllocator sections) {
     size = layout.count();
+byteCount = layout.byteCount();
     memory = sections.getMemory();
     bytesOffset = sections.allocate(layout.byteCount());
     offsets = sections.allocateArray(size + 1L, layout.byteCount());
@@ -27,7 +29,11 @@ final class StringTable {
     return size;
   }
 
-  /** Codes must be set in ascending order. */
+  long getByteCount() {
+return byteCount;
+}
+
+/** Codes must be set in ascending order. */
   void set(int code, byte[] array, int offset, int length) {
     long start = offsets.get(code);
     memory.putBytes(bytesOffset + start, array, offset, length);

@@ -1,4 +1,7 @@
 package io.docfed.store.embedded.segment;
+import io.docfed.model.subquery.FieldFilter;
+import java.util.IdentityHashMap;
+import java.util.Map;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.io.ByteWriter;
@@ -38,7 +41,8 @@ public final class Table {
   private final StoredColumn[] columns;
   private final @Nullable PackedArray[] sums;
   private final List<PostingIndex> indexes = new ArrayList<>();
-  private final long indexesStart;
+  private final Map<StoredColumn, TextIndex> textIndexes = new IdentityHashMap<>();
+private final long indexesStart;
   private final long indexesEnd;
 
   /** A copy of firstRows. A thread that still sees null reads the file. */
@@ -83,6 +87,13 @@ public final class Table {
               .map(part -> new KeyMapping(columns[part.fieldIndex()], part.keyCount(), sections))
               .toArray(KeyMapping[]::new);
       indexes.add(new PostingIndex(mappings, rowCount, sections));
+    }
+    for (SegmentLayout.TextIndexLayout text : layout.textIndexes()) {
+      StringColumn column = (StringColumn) columns[text.fieldIndex()];
+      TextIndex index = TextIndex.allocate(column, rowCount, sections);
+      if (text.analyzerVersion() == TextIndex.ANALYZER_VERSION) {
+        textIndexes.put(column, index);
+      }
     }
     indexesEnd = sections.getByteCount();
     sums = new PackedArray[columns.length];
@@ -277,6 +288,11 @@ public final class Table {
 
   /** Returns null if no row can match. */
   @Nullable ColumnFilter compile(PreparedFilter filter) {
+    if (filter.filter() instanceof FieldFilter.Text text
+        && getColumn(text.field()) instanceof StringColumn column) {
+      return new ColumnFilter(
+          column, new TextPredicate(column, text.pattern(), textIndexes.get(column)), 0, Integer.MAX_VALUE, null);
+    }
     return switch (getColumn(filter.filter().field())) {
       case NumberColumn column -> column.compile(filter.filter());
       case DictionaryColumn column -> column.compile(filter);
@@ -332,5 +348,6 @@ public final class Table {
 
   void buildIndexes() {
     indexes.forEach(PostingIndex::build);
+textIndexes.values().forEach(TextIndex::build);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * phrases, and a literal tail. Tails of similar lengths lie in the row, so that a cold read touches
  * no second page; others lie in a separate section.
  */
-final class TextColumn implements StoredColumn {
+final class TextColumn implements StringColumn {
   private final StringTable heads;
   private final boolean inline;
   private final BitField headCodes;
@@ -22,10 +22,12 @@ final class TextColumn implements StoredColumn {
   private final BitField tails;
 
   private final long tailsOffset;
+private final long tailByteCount;
 
   TextColumn(SegmentLayout.Text layout, RowAllocator rows, SectionAllocator sections) {
     heads = new StringTable(layout.heads(), sections);
     inline = layout.inline();
+tailByteCount = layout.tailByteCount();
     headCodes = rows.allocateCode(heads.size() - 1L);
     nullFlags = rows.allocateCode(layout.hasNulls() ? 1 : 0);
     tailLengths = rows.allocateCode(layout.maxTailLength());
@@ -36,7 +38,27 @@ final class TextColumn implements StoredColumn {
     tailsOffset = sections.allocate(inline ? 0 : layout.tailByteCount());
   }
 
-  StringTable getHeads() {
+  long getTailByteCount() {
+    return tailByteCount;
+  }
+
+  String getTail(int row) {
+    ByteWriter bytes = new ByteWriter((int) tailLengths.get(row) + Long.BYTES);
+    appendTail(row, bytes);
+    return new String(bytes.getArray(), 0, bytes.size(), StandardCharsets.UTF_8);
+  }
+
+  void appendTail(int row, ByteWriter output) {
+    tails.memory().appendTo(output, getTailAddress(row), (int) tailLengths.get(row));
+  }
+
+  @Override
+public BitField getEntryCodes() {
+return headCodes;
+}
+
+@Override
+public StringTable getEntries() {
     return heads;
   }
 

@@ -17,6 +17,8 @@
  *   <li>Dictionaries and zone maps, for each field that has them.
  *   <li>Indexes: for each key, its rows in ascending order, at a fixed width. A key combines
  *       dictionary codes, hash buckets or quantile bins.
+ *   <li>Text indexes: for each hash bucket of trigrams, the dictionary entries and the rows whose
+ *       literal has one; and for each entry, its rows.
  *   <li>Sums, one for each document and field. Omitted if a value is NULL or a sum overflows 64
  *       bits.
  * </ul>

@@ -26,7 +26,7 @@ class ReadValidatorTest {
   @BeforeEach
   void writeSegment() {
     createColumn(new Memory(file, null, written))
-        .getDictionary()
+        .getEntries()
         .set(0, "a".getBytes(StandardCharsets.UTF_8), 0, 1);
     checksums.writeTable(written);
   }
