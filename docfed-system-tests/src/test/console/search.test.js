@@ -217,3 +217,22 @@ testInBrowser("the download of a partial answer says so, and marks what is unkno
   assert.deepEqual(sheets.Rows[1], [7, "#N/A"]);
   assert.deepEqual(sheets["Partial answer"][2], ["Unreachable sources", "watchlist"]);
 });
+
+testInBrowser("the text field finds words, parts of words and misspellings, and is part of the link", async (page) => {
+  const { id } = await createDossier({ mrn: "Stainless tube QZX-77" });
+  await openConsole(page, "#/search");
+  await page.getByLabel("Look in").selectOption("mrn");
+  for (const [text, operator] of [
+    ["TUBE stainless", "words"],
+    ["nless tu", "contains"],
+    ["stanless tube", "similar"],
+  ]) {
+    await page.getByLabel("Text to find").fill(text);
+    await page.getByLabel("Match", { exact: true }).selectOption(operator);
+    assert.deepEqual(await runSearch(page), [id]);
+  }
+
+  await openConsole(page, page.url().replace(MEDIATOR_URL, SECOND_MEDIATOR_URL));
+  assert.deepEqual(await getResultIds(page), [id]);
+  assert.equal(await page.getByLabel("Text to find").inputValue(), "stanless tube");
+});

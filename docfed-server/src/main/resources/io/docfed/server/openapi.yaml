@@ -580,7 +580,13 @@ components:
             required: [name, kind, fields, views]
             properties:
               kind: {enum: [header, collection]}
-              fields: {type: array, items: {type: object, required: [name, type, nullable]}}
+              fields:
+                type: array
+                items:
+                  type: object
+                  required: [name, type, nullable]
+                  properties:
+                    text_indexed: {const: true, description: A view or a source has a text index of the field.}
               views:
                 type: array
                 items:

@@ -1,4 +1,8 @@
 package io.docfed.server.api;
+import io.docfed.model.catalog.MaterializedView;
+import io.docfed.model.schema.Field;
+import java.util.stream.Stream;
+import java.util.Set;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -69,13 +73,7 @@ public final class CatalogEndpoints {
       ArrayNode fieldNodes = node.putArray("fields");
       fragment.getDeclaredFields().stream()
           .filter(access::isVisible)
-          .forEach(
-              field ->
-                  fieldNodes
-                      .addObject()
-                      .put("name", field.name())
-                      .put("type", field.type().toString())
-                      .put("nullable", field.nullable()));
+          .forEach(field -> describeField(fieldNodes.addObject(), field, federation));
       ArrayNode views = node.putArray("views");
       for (Source source : federation.getSources()) {
         FragmentView view = source.findView(fragment);
@@ -85,6 +83,14 @@ public final class CatalogEndpoints {
       }
     }
     exchange.writeJson(body);
+  }
+
+  private static void describeField(ObjectNode node, Field field, Federation federation) {
+    node.put("name", field.name()).put("type", field.type().toString()).put("nullable", field.nullable());
+    if (Stream.concat(federation.getSources().stream(), federation.getMaterializedViews().stream().map(MaterializedView::source))
+        .anyMatch(source -> source.capabilities().filters().getOrDefault(field, Set.of()).contains(FieldFilter.Operator.TEXT))) {
+      node.put("text_indexed", true);
+    }
   }
 
   /**

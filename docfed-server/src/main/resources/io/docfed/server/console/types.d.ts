@@ -11,7 +11,7 @@ type ResultRow = Record<string, any> & {
   _missing?: Record<string, string[]>;
 };
 
-type Field = { name: string; type: string; nullable?: boolean };
+type Field = { name: string; type: string; nullable?: boolean; text_indexed?: boolean };
 type SourceView = {
   source: string;
   read_only: boolean;

@@ -49,12 +49,16 @@ final class ComparedSystems implements AutoCloseable {
   record Session(String zone, boolean useViews, boolean isRestricted) {}
 
   ComparedSystems(long seed, int mediatorCount) throws Exception {
+    this(new CustomsConfig(3).toTree(), generateDocuments(seed, DOCUMENT_COUNT), mediatorCount);
+  }
+
+  ComparedSystems(ObjectNode definition, List<ObjectNode> documents, int mediatorCount) throws Exception {
     try {
       try (Statement statement = postgres.createStatement()) {
         statement.execute(
             "CREATE EXTENSION pg_trgm SCHEMA pg_catalog; CREATE EXTENSION fuzzystrmatch SCHEMA pg_catalog");
       }
-      List<ObjectNode> documents = generateDocuments(seed);
+      
       loadSchema("public", documents);
       loadSchema(
           "restricted",
@@ -64,7 +68,7 @@ final class ComparedSystems implements AutoCloseable {
       ObjectNode settings = Json.createObject();
       settings.putArray(ClusterFile.VIEW_SHARDS_KEY).add(0);
       federation =
-          LocalFederation.start(new CustomsConfig(3).toTree(), documents, mediatorCount, settings);
+          LocalFederation.start(definition, documents, mediatorCount, settings);
     } catch (Exception e) {
       server.close();
       throw e;
@@ -214,10 +218,10 @@ final class ComparedSystems implements AutoCloseable {
     };
   }
 
-  private static List<ObjectNode> generateDocuments(long seed) {
+  static List<ObjectNode> generateDocuments(long seed, int documentCount) {
     Random random = new Random(seed);
     List<ObjectNode> documents = new ArrayList<>();
-    for (int i = 0; i < DOCUMENT_COUNT; i++) {
+    for (int i = 0; i < documentCount; i++) {
       long id = i == 1 ? (1L << 53) + 1 : i == 2 ? Long.MAX_VALUE : 3L * i;
       ObjectNode document = generateRow(Table.HEADER, random).put("dossier_id", id);
       for (Table collection : Table.COLLECTIONS) {

@@ -42,7 +42,11 @@ function createOperands(fragment, field, state) {
     parse: (text) =>
       text.trim() ? parseValue(field, text.trim()) : { problem: "Enter a value, or remove this condition." },
     getCaseSensitivity: () =>
-      operator.value === "contains" ? "none" : operator.value === "prefix" ? "prefix" : "whole",
+      ["contains", "words", "similar"].includes(operator.value)
+        ? "none"
+        : operator.value === "prefix"
+          ? "prefix"
+          : "whole",
   });
   function applyOperator() {
     input.element.hidden = !needsValue(operator.value);

@@ -9,6 +9,7 @@ import { getCollections, getHeader } from "../schema.js";
 import { focusFirstProblem } from "../values/value-input.js";
 import { checkKeys, createCondition } from "./conditions.js";
 import { createSearchQuery, formatEditableSql } from "./search-sql.js";
+import { createTextBox } from "./text-box.js";
 
 /** @import { ConditionState } from "./conditions.js" */
 
@@ -28,6 +29,8 @@ export function createSearchPage(schema, openInEditor) {
   const addFieldButton = createButton("+ Field", () => addCondition({ where: [{}] }).focus());
   /** @type {HTMLSelectElement[]} */
   let orderSelects = [];
+  const textSlot = createElement("div");
+  let textBox = createTextBox(schema, {});
 
   const results = createResults({ schema, hasPlainHeadings: true, rerun: submitSearch });
   const state = createQueryState({ pageName: "search", results, getText, setText, run: runSearch });
@@ -47,7 +50,12 @@ export function createSearchPage(schema, openInEditor) {
 
   function getText() {
     const [order, direction] = orderSelects.map((select) => select.value);
-    return JSON.stringify({ conditions: [...conditions].map((condition) => condition.getState()), order, direction });
+    return JSON.stringify({
+      conditions: [...conditions].map((condition) => condition.getState()),
+      order,
+      direction,
+      find: textBox.getState(),
+    });
   }
 
   /** Returns false if the text is damaged or names a hidden field. No part of it is used then. @param {string | null} text */
@@ -57,7 +65,9 @@ export function createSearchPage(schema, openInEditor) {
     setChildren(failure);
     try {
       const search = text === null ? { conditions: [{ where: [{}] }] } : JSON.parse(text);
-      checkKeys(search, ["conditions", "order", "direction"]);
+      checkKeys(search, ["conditions", "order", "direction", "find"]);
+      textBox = createTextBox(schema, search.find ?? {});
+      setChildren(textSlot, textBox.element);
       search.conditions.forEach(addCondition);
       orderSelects = [
         createSelect("Order by", orderOptions, search.order),
@@ -77,7 +87,12 @@ export function createSearchPage(schema, openInEditor) {
   /** Returns null after showing the problems, so that no condition is ever omitted. */
   function readSearch() {
     const [order, direction] = orderSelects.map((select) => select.value);
-    const search = { conditions: [...conditions].map((condition) => condition.readCondition()), order, direction };
+    const search = {
+      conditions: [...conditions].map((condition) => condition.readCondition()),
+      textAlternatives: textBox.readAlternatives(),
+      order,
+      direction,
+    };
     return focusFirstProblem(list) ? null : search;
   }
 
@@ -119,6 +134,7 @@ export function createSearchPage(schema, openInEditor) {
       createElement("h1", `Search ${schema.type}`),
       createElement("span.muted", "All conditions must hold. Times are UTC."),
     ),
+    textSlot,
     list,
     createElement(
       "div.bar",

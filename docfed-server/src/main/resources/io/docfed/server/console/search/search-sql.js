@@ -4,7 +4,7 @@ import { escapeLikePattern, isNumericType, isStructuredType, quoteName } from ".
 /**
  * @typedef {{field: Field, operator: string, value: Value, typedText?: Value}} Comparison
  * @typedef {{collection?: Fragment, quantifier?: string, comparisons: Comparison[]}} Condition
- * @typedef {{conditions: Condition[], order: string, direction: string}} Search
+ * @typedef {{conditions: Condition[], textAlternatives: Condition[], order: string, direction: string}} Search
  * @typedef {(value: Value, field: Field) => string} ValueFormatter
  */
 
@@ -14,7 +14,12 @@ const LAST_TIMESTAMP = "9999-12-31T23:59:59.999999Z";
 
 const NUMBER_OPERATORS = { ">": "is over", ">=": "is at least", "<": "is under", "<=": "is at most" };
 const TIME_OPERATORS = { ">=": "is from", "<=": "is up to", "<": "is before", ">": "is after" };
-const TEXT_OPERATORS = { prefix: "starts with", contains: "contains" };
+const TEXT_OPERATORS = {
+  prefix: "starts with",
+  contains: "contains",
+  words: "has the words",
+  similar: "is similar to",
+};
 const NULL_OPERATORS = { "IS NULL": "is empty", "IS NOT NULL": "is not empty" };
 
 /** Returns [operator, label] pairs. @param {Field} field */
@@ -69,6 +74,10 @@ function formatComparison(alias, { field, operator, value, typedText = value }, 
   if (!needsValue(operator)) return `${column} ${operator}`;
   if (operator === "prefix") return `${column} LIKE ${addValue(`${escapeLikePattern(String(value))}%`)}`;
   if (operator === "contains") return `${column} ILIKE ${addValue(`%${escapeLikePattern(String(value))}%`)}`;
+  if (operator === "similar") return `${column} % ${addValue(value)}`;
+  if (operator === "words") {
+    return `to_tsvector('simple', ${column}) @@ websearch_to_tsquery('simple', ${addValue(value)})`;
+  }
   const predicate =
     field.type === "TIMESTAMP"
       ? formatPeriodComparison(column, operator, String(value), addValue)
@@ -91,9 +100,12 @@ function formatCondition({ collection, quantifier, comparisons }, formatValue) {
 }
 
 /** @param {Schema} schema @param {Search} search @param {ValueFormatter} formatValue */
-function formatStatements(schema, { conditions, order, direction }, formatValue) {
-  const filter = conditions
-    .map((condition) => formatCondition(condition, formatValue))
+function formatStatements(schema, { conditions, textAlternatives, order, direction }, formatValue) {
+  const text = textAlternatives.map((condition) => formatCondition(condition, formatValue)).join("\n    OR ");
+  const filter = [
+    textAlternatives.length > 1 ? `(${text})` : text,
+    ...conditions.map((condition) => formatCondition(condition, formatValue)),
+  ]
     .filter(Boolean)
     .join("\n  AND ");
   const from = `FROM ${quoteName(schema.type)} d${filter && `\nWHERE ${filter}`}`;
