@@ -33,7 +33,9 @@ public record Capabilities(
     return create(
         fields,
         Set.of(
-            FieldFilter.Operator.EQUALITY, FieldFilter.Operator.RANGE, FieldFilter.Operator.PREFIX));
+            FieldFilter.Operator.EQUALITY,
+            FieldFilter.Operator.RANGE,
+            FieldFilter.Operator.PREFIX));
   }
 
   /** Returns the capabilities that accept every subquery on the fields. */
@@ -41,12 +43,10 @@ public record Capabilities(
     return create(fields, Set.of(FieldFilter.Operator.values()));
   }
 
-  private static Capabilities create(Collection<Field> fields, Set<FieldFilter.Operator> operators) {
+  private static Capabilities create(
+      Collection<Field> fields, Set<FieldFilter.Operator> operators) {
     return new Capabilities(
-        fields.stream()
-            .collect(
-                Collectors.toUnmodifiableMap(
-                    field -> field, _ -> operators)),
+        fields.stream().collect(Collectors.toUnmodifiableMap(field -> field, _ -> operators)),
         fields.stream()
             .filter(
                 field ->

@@ -99,7 +99,8 @@ final class CoverageCheck {
     for (FieldFilter filter : filters) {
       switch (filter) {
         case FieldFilter.In in -> values.addAll(in.values());
-case FieldFilter.Text _ -> throw new IllegalArgumentException("a view selects by " + filter);
+        case FieldFilter.Text _ ->
+            throw new IllegalArgumentException("a view selects by " + filter);
         // The suffix represents the strings with this prefix that no other condition names.
         case FieldFilter.Prefix prefix ->
             values.addAll(List.of(prefix.prefix(), prefix.prefix() + "..."));

@@ -86,10 +86,15 @@ final class SourceReader {
         find("store").map(node -> readStore(node, names)).orElse(StoreConfig.EMBEDDED);
     CaptureConfig capture = readCapture(mode, store);
     Optional<ConfigNode> textFields = find("capabilities").flatMap(node -> node.find("text"));
-    if (textFields.isPresent() && capture == null && !store.type().equals(StoreConfig.EMBEDDED_TYPE)) {
-      throw textFields.get().createError(
-          "the text capability needs an embedded store or a live source, and this store is "
-              + store.type() + "; list the fields under text_indexes of a materialized view instead");
+    if (textFields.isPresent()
+        && capture == null
+        && !store.type().equals(StoreConfig.EMBEDDED_TYPE)) {
+      throw textFields
+          .get()
+          .createError(
+              "the text capability needs an embedded store or a live source, and this store is "
+                  + store.type()
+                  + "; list the fields under text_indexes of a materialized view instead");
     }
     Source source =
         new Source(
@@ -177,7 +182,9 @@ final class SourceReader {
     node.checkKeys(
         "equality",
         "range",
-        "prefix", "text", "top_k",
+        "prefix",
+        "text",
+        "top_k",
         "count",
         "aggregates",
         "max_bound_ids",

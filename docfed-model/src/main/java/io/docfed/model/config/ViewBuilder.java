@@ -39,7 +39,7 @@ final class ViewBuilder {
   private final List<StoredExpression> expressions = new ArrayList<>();
   private final Set<List<Field>> indexes = new LinkedHashSet<>();
   private final Set<Field> prefixFields = new HashSet<>();
-private final Set<Field> textFields = new HashSet<>();
+  private final Set<Field> textFields = new HashSet<>();
   private int headerWidth;
   private @Nullable Atom filter;
   private boolean derivesIndexes;
@@ -140,10 +140,10 @@ private final Set<Field> textFields = new HashSet<>();
   }
 
   void addTextIndex(Field field) {
-textFields.add(field);
-}
+    textFields.add(field);
+  }
 
-void addPrefixIndex(Field field) {
+  void addPrefixIndex(Field field) {
     indexes.add(List.of(field));
     prefixFields.add(field);
   }
@@ -229,9 +229,9 @@ void addPrefixIndex(Field field) {
         operators.add(FieldFilter.Operator.EQUALITY);
       }
       if (textFields.contains(field)) {
-operators.add(FieldFilter.Operator.TEXT);
-}
-if (prefixFields.contains(field)) {
+        operators.add(FieldFilter.Operator.TEXT);
+      }
+      if (prefixFields.contains(field)) {
         operators.add(FieldFilter.Operator.PREFIX);
       }
       if (!field.type().isStoredAsText() && field.index() > 0) {

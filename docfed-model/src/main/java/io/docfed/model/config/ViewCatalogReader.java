@@ -74,7 +74,8 @@ final class ViewCatalogReader {
   }
 
   private Optional<MaterializedView> readView(String name, ConfigNode entry) {
-    entry.checkKeys("fields", "where", "expressions", "indexes", "prefix_indexes", "text_indexes", "placement");
+    entry.checkKeys(
+        "fields", "where", "expressions", "indexes", "prefix_indexes", "text_indexes", "placement");
     if (!NAME.matcher(name).matches()) {
       throw entry.createError("a materialized view's name must match " + NAME);
     }
@@ -230,7 +231,8 @@ final class ViewCatalogReader {
       if (isStored.test(name)) {
         Field field = names.resolve(name);
         if (!field.type().isText()) {
-          throw name.createError(field + " is " + field.type() + ", which has no " + indexKind + " filter");
+          throw name.createError(
+              field + " is " + field.type() + ", which has no " + indexKind + " filter");
         }
         fields.add(field);
       }

@@ -38,7 +38,8 @@ final class StrictFunctions {
               .compile(
                   call,
                   (String) values[1],
-                  query -> new WordQuery((String) last, query, context.getMeter())).matches((String) first, context.getMeter());
+                  query -> new WordQuery((String) last, query, context.getMeter()))
+              .matches((String) first, context.getMeter());
       case SIMILARITY ->
           TextSimilarity.computeSimilarity((String) first, (String) last, context.getMeter());
       case LEVENSHTEIN ->

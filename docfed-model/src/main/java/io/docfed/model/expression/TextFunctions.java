@@ -198,10 +198,10 @@ final class TextFunctions {
   private static String mapCodePoints(String text, IntUnaryOperator mapping) {
     StringBuilder result = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); ) {
-int symbol = text.codePointAt(index);
-index += Character.charCount(symbol);
-result.appendCodePoint(mapping.applyAsInt(symbol));
-}
+      int symbol = text.codePointAt(index);
+      index += Character.charCount(symbol);
+      result.appendCodePoint(mapping.applyAsInt(symbol));
+    }
     return result.toString();
   }
 }

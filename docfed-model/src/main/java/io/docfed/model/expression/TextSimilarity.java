@@ -53,5 +53,4 @@ final class TextSimilarity {
     }
     return (long) distances[target.length];
   }
-
 }

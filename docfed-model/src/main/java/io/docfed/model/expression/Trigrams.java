@@ -13,7 +13,9 @@ public final class Trigrams {
 
   private Trigrams() {}
 
-  /** Returns them in the text's order, with repetitions: at most one more than it has characters. */
+  /**
+   * Returns them in the text's order, with repetitions: at most one more than it has characters.
+   */
   public static long[] listAll(String text) {
     long[] trigrams = new long[text.length() + 1];
     int count = 0;

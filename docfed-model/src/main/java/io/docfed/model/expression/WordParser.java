@@ -2,8 +2,6 @@ package io.docfed.model.expression;
 
 import com.google.common.base.Utf8;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WordParser {
   private static final int MAX_LEXEME_BYTES = 2046;
-  
+
   private static final int WORK_PER_CHARACTER = 8;
   private static final String EXPONENT = "[eE][+-]?[0-9]++";
   private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]++" + EXPONENT);

@@ -29,15 +29,16 @@ final class WordQuery implements CompiledPattern {
 
   private final Set<String> lexemes = new HashSet<>();
   private final String source;
-  
+
   private long lexemeCount;
 
   /** The function is websearch_to_tsquery, plainto_tsquery or phraseto_tsquery. */
   WordQuery(String function, String source, WorkMeter meter) {
     this.source = source;
-    
+
     switch (function) {
-      case "plainto_tsquery" -> parseWords(source, meter).forEach(word -> addPhrase(List.of(word), false));
+      case "plainto_tsquery" ->
+          parseWords(source, meter).forEach(word -> addPhrase(List.of(word), false));
       case "phraseto_tsquery" -> addPhrase(parseWords(source, meter), false);
       default -> parseWebSearch(meter);
     }
@@ -84,7 +85,8 @@ final class WordQuery implements CompiledPattern {
                     .filter(phrase -> !phrase.isNegated())
                     .flatMap(phrase -> phrase.lexemes().stream())
                     .flatMap(
-                        lexeme -> WordPart.split(lexeme, false, WordParser.endsWord(lexeme)).stream())
+                        lexeme ->
+                            WordPart.split(lexeme, false, WordParser.endsWord(lexeme)).stream())
                     .toList())
         .toList();
   }
@@ -94,15 +96,21 @@ final class WordQuery implements CompiledPattern {
     return SqlValues.estimateBytes(source) + BYTES_PER_LEXEME * lexemeCount;
   }
 
-  private static boolean occurs(List<String> phrase, Map<String, Set<Integer>> positions, WorkMeter meter) {
+  private static boolean occurs(
+      List<String> phrase, Map<String, Set<Integer>> positions, WorkMeter meter) {
     Set<Integer> starts = positions.getOrDefault(phrase.getFirst(), Set.of());
     meter.addWork(16L * (1 + starts.size()) * phrase.size());
-    return phrase.size() == 1 ? !starts.isEmpty() : starts.stream()
-        .anyMatch(
-            start ->
-                IntStream.range(1, phrase.size())
-                    .allMatch(
-                        i -> positions.getOrDefault(phrase.get(i), Set.of()).contains(start + i)));
+    return phrase.size() == 1
+        ? !starts.isEmpty()
+        : starts.stream()
+            .anyMatch(
+                start ->
+                    IntStream.range(1, phrase.size())
+                        .allMatch(
+                            i ->
+                                positions
+                                    .getOrDefault(phrase.get(i), Set.of())
+                                    .contains(start + i)));
   }
 
   /** Terms are words or quoted phrases. A minus negates one, and "or" separates alternatives. */
@@ -123,7 +131,8 @@ final class WordQuery implements CompiledPattern {
         index++;
       } else {
         int end = findTermEnd(index);
-        addPhrase(parseWords(source.substring(symbol == '"' ? index + 1 : index, end), meter), isNegated);
+        addPhrase(
+            parseWords(source.substring(symbol == '"' ? index + 1 : index, end), meter), isNegated);
         followsTerm = true;
         isNegated = false;
         index = symbol == '"' ? end + 1 : end;

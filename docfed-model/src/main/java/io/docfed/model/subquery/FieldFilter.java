@@ -1,6 +1,6 @@
 package io.docfed.model.subquery;
-import io.docfed.model.expression.TextPattern;
 
+import io.docfed.model.expression.TextPattern;
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
@@ -19,7 +19,7 @@ public sealed interface FieldFilter {
       case In in -> new In(other, in.values());
       case Range range -> new Range(other, range.min(), range.max());
       case Prefix prefix -> new Prefix(other, prefix.prefix());
-case Text text -> new Text(other, text.pattern());
+      case Text text -> new Text(other, text.pattern());
     };
   }
 
@@ -51,7 +51,7 @@ case Text text -> new Text(other, text.pattern());
                   ? wider.min() <= range.min() && range.max() <= wider.max()
                   : range.min() == range.max() && other.matches(range.min());
           case Prefix prefix -> other instanceof Prefix && other.matches(prefix.prefix());
-case Text _ -> equals(other);
+          case Text _ -> equals(other);
         };
   }
 
@@ -68,7 +68,7 @@ case Text _ -> equals(other);
               other instanceof Prefix second
                   ? !matches(second.prefix()) && !second.matches(prefix.prefix())
                   : other.excludes(this);
-case Text _ -> other instanceof In && other.excludes(this);
+          case Text _ -> other instanceof In && other.excludes(this);
         };
   }
 
@@ -76,9 +76,9 @@ case Text _ -> other instanceof In && other.excludes(this);
   enum Operator {
     EQUALITY,
     RANGE,
-PREFIX,
-TEXT
-}
+    PREFIX,
+    TEXT
+  }
 
   /** Equality with any of the values, which the constructor sorts and deduplicates. */
   record In(Field field, List<Object> values) implements FieldFilter {

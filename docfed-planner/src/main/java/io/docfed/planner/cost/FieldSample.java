@@ -1,11 +1,11 @@
 package io.docfed.planner.cost;
-import com.google.common.cache.LoadingCache;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.CacheBuilder;
-import io.docfed.model.expression.TextPattern;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.docfed.model.expression.TextPattern;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
@@ -86,8 +86,9 @@ final class FieldSample {
             yield fraction;
           }
           case FieldFilter.Range range -> toFraction(countBetween(range.min(), range.max()));
-          case FieldFilter.Text(Field _, TextPattern pattern) -> textFractions.getUnchecked(pattern);
-case FieldFilter.Prefix(Field _, String prefix) ->
+          case FieldFilter.Text(Field _, TextPattern pattern) ->
+              textFractions.getUnchecked(pattern);
+          case FieldFilter.Prefix(Field _, String prefix) ->
               toFraction(countTextsBelow(prefix + Character.MAX_VALUE) - countTextsBelow(prefix));
         });
   }

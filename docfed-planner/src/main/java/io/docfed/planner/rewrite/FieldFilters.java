@@ -1,13 +1,13 @@
 package io.docfed.planner.rewrite;
-import com.google.common.collect.ImmutableList;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
+import com.google.common.collect.ImmutableList;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FieldFilter;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Algebra on conjunctions of field filters. */
@@ -15,7 +15,8 @@ public final class FieldFilters {
   private FieldFilters() {}
 
   /**
-   * Returns the equivalent conjunction with one filter for each field, followed by the text filters, or null if it is unsatisfiable.
+   * Returns the equivalent conjunction with one filter for each field, followed by the text
+   * filters, or null if it is unsatisfiable.
    */
   public static @Nullable List<FieldFilter> intersect(List<FieldFilter> filters) {
     if (filters.size() < 2) {

@@ -159,7 +159,8 @@ public final class FilterNormalizer {
             ? null
             : new TextFilterExtractor(
                     extractor,
-                    operand -> operand instanceof Expression.HeaderField(Field field) ? field : null)
+                    operand ->
+                        operand instanceof Expression.HeaderField(Field field) ? field : null)
                 .extract(predicate);
     return textFilters == null
         ? residual
@@ -209,8 +210,9 @@ public final class FilterNormalizer {
               : new Condition.IdWithin(
                   IdRange.closed(
                       DocumentId.of(Math.max(0, range.min())), DocumentId.of(range.max())));
-      case FieldFilter.Text _ -> throw new IllegalArgumentException("the identity has no " + filter);
-case FieldFilter.Prefix prefix ->
+      case FieldFilter.Text _ ->
+          throw new IllegalArgumentException("the identity has no " + filter);
+      case FieldFilter.Prefix prefix ->
           new Condition.IdWithin(
               new IdRange(DocumentId.of(prefix.prefix()), findPrefixEnd(prefix.prefix())));
     };

@@ -101,7 +101,9 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
             filters.stream().map(filter -> Atom.of(collection, filter)).toList(), true);
       }
       List<FieldFilter> textFilters =
-          negated ? null : new TextFilterExtractor(extractor, this::resolveField).extract(predicate);
+          negated
+              ? null
+              : new TextFilterExtractor(extractor, this::resolveField).extract(predicate);
       if (textFilters != null) {
         return new ItemCondition(List.of(new Atom(collection, textFilters)), true);
       }

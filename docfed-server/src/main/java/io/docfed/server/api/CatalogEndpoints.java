@@ -1,15 +1,13 @@
 package io.docfed.server.api;
-import io.docfed.model.catalog.MaterializedView;
-import io.docfed.model.schema.Field;
-import java.util.stream.Stream;
-import java.util.Set;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.mediator.access.Role;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
@@ -22,7 +20,9 @@ import io.docfed.server.runtime.ClusterMonitor;
 import io.docfed.server.runtime.DefinitionStatus;
 import io.docfed.server.runtime.MediatorRuntime;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The schema with the sources of its parts, and the state of those sources. */
 public final class CatalogEndpoints {
@@ -86,9 +86,19 @@ public final class CatalogEndpoints {
   }
 
   private static void describeField(ObjectNode node, Field field, Federation federation) {
-    node.put("name", field.name()).put("type", field.type().toString()).put("nullable", field.nullable());
-    if (Stream.concat(federation.getSources().stream(), federation.getMaterializedViews().stream().map(MaterializedView::source))
-        .anyMatch(source -> source.capabilities().filters().getOrDefault(field, Set.of()).contains(FieldFilter.Operator.TEXT))) {
+    node.put("name", field.name())
+        .put("type", field.type().toString())
+        .put("nullable", field.nullable());
+    if (Stream.concat(
+            federation.getSources().stream(),
+            federation.getMaterializedViews().stream().map(MaterializedView::source))
+        .anyMatch(
+            source ->
+                source
+                    .capabilities()
+                    .filters()
+                    .getOrDefault(field, Set.of())
+                    .contains(FieldFilter.Operator.TEXT))) {
       node.put("text_indexed", true);
     }
   }

@@ -1,11 +1,11 @@
 package io.docfed.source.wire;
-import io.docfed.model.expression.TextPattern;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.TextPattern;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
@@ -283,7 +283,13 @@ public final class SubqueryCodec {
       case RANGE ->
           new FieldFilter.Range(field, input.readSignedVarLong(), input.readSignedVarLong());
       case PREFIX -> new FieldFilter.Prefix(field, input.readString());
-      case TEXT -> new FieldFilter.Text(field, new TextPattern(TextPattern.Kind.valueOf(input.readString()), input.readString(), Float.intBitsToFloat(input.readVarInt())));
+      case TEXT ->
+          new FieldFilter.Text(
+              field,
+              new TextPattern(
+                  TextPattern.Kind.valueOf(input.readString()),
+                  input.readString(),
+                  Float.intBitsToFloat(input.readVarInt())));
     };
   }
 

@@ -1,8 +1,8 @@
 package io.docfed.store.embedded;
-import io.docfed.model.expression.WorkMeter;
 
 import com.google.common.annotations.VisibleForTesting;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
@@ -285,7 +285,13 @@ final class EmbeddedStore implements Store {
     scrubber.verifyChecksums();
     try (StateHolder.Lease lease = holder.acquire()) {
       // The meter ends a text filter at the deadline.
-return WorkMeter.getCurrent(options.deadline()).runMetered(() -> directory.validator().runRead(() -> reader.apply(lease.state(), new ReadContext(options, prefetcher))));
+      return WorkMeter.getCurrent(options.deadline())
+          .runMetered(
+              () ->
+                  directory
+                      .validator()
+                      .runRead(
+                          () -> reader.apply(lease.state(), new ReadContext(options, prefetcher))));
     }
   }
 }

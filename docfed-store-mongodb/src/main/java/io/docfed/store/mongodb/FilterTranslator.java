@@ -367,7 +367,7 @@ final class FilterTranslator {
     }
     return switch (filter) {
       case FieldFilter.Text _ -> null;
-case FieldFilter.Prefix prefix ->
+      case FieldFilter.Prefix prefix ->
           field.type() == BsonField.Type.STRING
               ? matchPrefix(path, prefix.truncatePrefix(MAX_PREFIX_CODE_POINTS))
               : null;

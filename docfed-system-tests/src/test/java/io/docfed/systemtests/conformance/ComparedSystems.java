@@ -52,13 +52,14 @@ final class ComparedSystems implements AutoCloseable {
     this(new CustomsConfig(3).toTree(), generateDocuments(seed, DOCUMENT_COUNT), mediatorCount);
   }
 
-  ComparedSystems(ObjectNode definition, List<ObjectNode> documents, int mediatorCount) throws Exception {
+  ComparedSystems(ObjectNode definition, List<ObjectNode> documents, int mediatorCount)
+      throws Exception {
     try {
       try (Statement statement = postgres.createStatement()) {
         statement.execute(
             "CREATE EXTENSION pg_trgm SCHEMA pg_catalog; CREATE EXTENSION fuzzystrmatch SCHEMA pg_catalog");
       }
-      
+
       loadSchema("public", documents);
       loadSchema(
           "restricted",
@@ -67,8 +68,7 @@ final class ComparedSystems implements AutoCloseable {
               .toList());
       ObjectNode settings = Json.createObject();
       settings.putArray(ClusterFile.VIEW_SHARDS_KEY).add(0);
-      federation =
-          LocalFederation.start(definition, documents, mediatorCount, settings);
+      federation = LocalFederation.start(definition, documents, mediatorCount, settings);
     } catch (Exception e) {
       server.close();
       throw e;

@@ -120,7 +120,8 @@ class IndexConformanceTest {
       pages.add(
           systems
               .getClient(0, session)
-              .sendQuery(ComparedSystems.createRequest(statement, expected.size() / 2 + 1, session)));
+              .sendQuery(
+                  ComparedSystems.createRequest(statement, expected.size() / 2 + 1, session)));
       if (seed % 3 == 0) {
         amendBothSystems(seed);
       }
@@ -131,7 +132,10 @@ class IndexConformanceTest {
       nonEmptyCount += expected.isEmpty() ? 0 : 1;
       if (!actual.equals(expected)) {
         differences.add(
-            "seed " + seed + ": " + ComparedSystems.describeDifference(statement, actual, expected));
+            "seed "
+                + seed
+                + ": "
+                + ComparedSystems.describeDifference(statement, actual, expected));
       }
     }
     assertThat(differences).isEmpty();

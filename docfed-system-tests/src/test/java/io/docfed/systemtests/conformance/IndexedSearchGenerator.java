@@ -15,9 +15,31 @@ import java.util.stream.Stream;
 final class IndexedSearchGenerator {
   private static final List<String> WORDS =
       List.of(
-          "steel", "Steel", "stainless", "tube", "tubes", "pump", "valve", "oil", "Müller", "ÉCLAIR",
-          "жук", "a", "of", "foo-bar", "1.5kg", "12e5x", "ex.org", "50%", "b_c", "O'Neil", "<b",
-          "x>", "😀", "Nordic", "Trading");
+          "steel",
+          "Steel",
+          "stainless",
+          "tube",
+          "tubes",
+          "pump",
+          "valve",
+          "oil",
+          "Müller",
+          "ÉCLAIR",
+          "жук",
+          "a",
+          "of",
+          "foo-bar",
+          "1.5kg",
+          "12e5x",
+          "ex.org",
+          "50%",
+          "b_c",
+          "O'Neil",
+          "<b",
+          "x>",
+          "😀",
+          "Nordic",
+          "Trading");
   private static final List<String> OTHER_FILTERS =
       List.of(
           "d.carrier = 'C1'",
@@ -44,7 +66,9 @@ final class IndexedSearchGenerator {
     for (ObjectNode document : documents) {
       for (TextField field : fields) {
         for (JsonNode row :
-            document.has(field.table()) ? document.get(field.table()) : List.<JsonNode>of(document)) {
+            document.has(field.table())
+                ? document.get(field.table())
+                : List.<JsonNode>of(document)) {
           if (!row.get(field.name()).isNull()) {
             String text = field.name().equals("name") ? pick(names) : generateText();
             ((ObjectNode) row).put(field.name(), text);
@@ -74,14 +98,13 @@ final class IndexedSearchGenerator {
           default -> generateDocumentFilter() + " AND " + pick(OTHER_FILTERS);
         };
     return GeneratedStatement.of(
-        pick(
-                List.of(
-                    "SELECT dossier_id FROM dossiers d WHERE %s ORDER BY dossier_id DESC LIMIT 50",
-                    "SELECT dossier_id FROM dossiers d WHERE %s ORDER BY dossier_id",
-                    "SELECT dossier_id FROM dossiers d WHERE %s ORDER BY declared_value DESC, dossier_id DESC LIMIT 20",
-                    "SELECT port, count(*) FROM dossiers d WHERE %s GROUP BY 1 ORDER BY 1",
-                    "SELECT dossier_id, line_number FROM dossiers d JOIN line_items l USING (dossier_id) WHERE %2$s ORDER BY 1, 2 LIMIT 200",
-                    "SELECT count(*), sum(duty) FROM line_items WHERE %2$s"))
+        pick(List.of(
+                "SELECT dossier_id FROM dossiers d WHERE %s ORDER BY dossier_id DESC LIMIT 50",
+                "SELECT dossier_id FROM dossiers d WHERE %s ORDER BY dossier_id",
+                "SELECT dossier_id FROM dossiers d WHERE %s ORDER BY declared_value DESC, dossier_id DESC LIMIT 20",
+                "SELECT port, count(*) FROM dossiers d WHERE %s GROUP BY 1 ORDER BY 1",
+                "SELECT dossier_id, line_number FROM dossiers d JOIN line_items l USING (dossier_id) WHERE %2$s ORDER BY 1, 2 LIMIT 200",
+                "SELECT count(*), sum(duty) FROM line_items WHERE %2$s"))
             .formatted(filter, generatePredicate(fields.getFirst())));
   }
 
@@ -116,7 +139,8 @@ final class IndexedSearchGenerator {
               .formatted(
                   SqlValues.formatLiteral(misspell(text)),
                   column,
-                  pick(List.of("> 0.5", ">= 0.5", ">= 0.2", "> 0", "> 0.6::real", ">= 1", "< 0.1")));
+                  pick(
+                      List.of("> 0.5", ">= 0.5", ">= 0.2", "> 0", "> 0.6::real", ">= 1", "< 0.1")));
       default ->
           "to_tsvector('simple', %s) @@ %s_tsquery('simple', %s)"
               .formatted(
@@ -152,7 +176,8 @@ final class IndexedSearchGenerator {
 
   private String misspell(String text) {
     return text.codePoints()
-        .mapToObj(symbol -> random.nextInt(10) == 0 ? pick(List.of("", "e")) : Character.toString(symbol))
+        .mapToObj(
+            symbol -> random.nextInt(10) == 0 ? pick(List.of("", "e")) : Character.toString(symbol))
         .collect(Collectors.joining());
   }
 

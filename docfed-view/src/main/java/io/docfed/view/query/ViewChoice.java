@@ -1,13 +1,13 @@
 package io.docfed.view.query;
-import io.docfed.model.subquery.FieldFilter;
-import io.docfed.model.subquery.Atom;
-import java.util.stream.Stream;
 
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.rewrite.Condition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +24,7 @@ record ViewChoice(
     List<Condition> translated,
     List<Condition> remaining,
     boolean holdsOutput) {
-private static final int TEXT_GAP_WEIGHT = 4;
-
+  private static final int TEXT_GAP_WEIGHT = 4;
 
   /**
    * Returns null unless the conjuncts that the view evaluates imply its filter, and rowFilter. If

@@ -243,7 +243,8 @@ final class ViewSession implements ViewAccess.Session {
       if (choice != null
           && (choice.countGaps() == 0 || planner.isServed(view))
           && (best == null
-              || choice.getRank() < best.getRank() || (choice.getRank() == best.getRank()
+              || choice.getRank() < best.getRank()
+              || (choice.getRank() == best.getRank()
                   && planner.compareViews(view, best.view()) < 0))) {
         best = choice;
       }

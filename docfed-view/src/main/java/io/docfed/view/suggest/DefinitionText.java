@@ -47,8 +47,9 @@ record DefinitionText(Schema schema) {
               values.stream()
                   .map(value -> formatValue(field, value))
                   .collect(Collectors.joining(", ", " IN (", ")"));
-          case FieldFilter.Text _ -> throw new IllegalArgumentException("a view cannot select by " + filter);
-case FieldFilter.Prefix(_, String prefix) -> " LIKE " + formatValue(field, prefix + "%");
+          case FieldFilter.Text _ ->
+              throw new IllegalArgumentException("a view cannot select by " + filter);
+          case FieldFilter.Prefix(_, String prefix) -> " LIKE " + formatValue(field, prefix + "%");
           case FieldFilter.Range(_, long min, long max) when max == Long.MAX_VALUE ->
               " >= " + formatValue(field, min);
           case FieldFilter.Range(_, long min, long max) when min == Long.MIN_VALUE ->

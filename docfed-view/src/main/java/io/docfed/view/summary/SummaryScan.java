@@ -96,7 +96,10 @@ public final class SummaryScan {
         && switch (field.type().kind()) {
           case VARCHAR, INTEGER, BIGINT ->
               view.source().capabilities().filters().getOrDefault(field, Set.of()).stream()
-                  .anyMatch(operator -> operator == FieldFilter.Operator.EQUALITY || operator == FieldFilter.Operator.PREFIX);
+                  .anyMatch(
+                      operator ->
+                          operator == FieldFilter.Operator.EQUALITY
+                              || operator == FieldFilter.Operator.PREFIX);
 
           default -> false;
         };

@@ -41,12 +41,12 @@ final class DictionaryColumn implements StringColumn {
   }
 
   @Override
-public BitField getEntryCodes() {
-return codes;
-}
+  public BitField getEntryCodes() {
+    return codes;
+  }
 
-@Override
-public StringTable getEntries() {
+  @Override
+  public StringTable getEntries() {
     return dictionary;
   }
 

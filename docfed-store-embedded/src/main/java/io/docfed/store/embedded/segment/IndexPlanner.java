@@ -113,7 +113,10 @@ final class IndexPlanner {
   static List<SegmentLayout.TextIndexLayout> planTextIndexes(
       StoreSchema schema, FragmentView view, int rowCount) {
     return view.fields().stream()
-        .filter(field -> rowCount >= RowMatcher.MIN_SCAN_ROWS && schema.supports(field, FieldFilter.Operator.TEXT))
+        .filter(
+            field ->
+                rowCount >= RowMatcher.MIN_SCAN_ROWS
+                    && schema.supports(field, FieldFilter.Operator.TEXT))
         .map(field -> new SegmentLayout.TextIndexLayout(field.index(), TextIndex.ANALYZER_VERSION))
         .toList();
   }

@@ -106,7 +106,8 @@ final class PostingIndex {
     for (int i = 0; i < parts.length; i++) {
       for (int index = 0; index < filters.length; index++) {
         ColumnFilter narrowest = partFilters[i];
-        if (filters[index].column() == parts[i].getColumn() && !(filters[index].predicate() instanceof TextPredicate)) {
+        if (filters[index].column() == parts[i].getColumn()
+            && !(filters[index].predicate() instanceof TextPredicate)) {
           filterMask |= 1L << index;
           if (narrowest == null
               || parts[i].countKeys(filters[index]) < parts[i].countKeys(narrowest)) {

@@ -34,8 +34,8 @@ public final class RowMatcher {
   private @Nullable List<PostingLists> candidates;
   private @Nullable DocumentProbe probe;
 
-/** The most selective lookup in a text index. Set with candidates. */
-private @Nullable TextLookup textLookup;
+  /** The most selective lookup in a text index. Set with candidates. */
+  private @Nullable TextLookup textLookup;
 
   public RowMatcher(Table table, List<PreparedFilter> preparedFilters, Prefetcher prefetcher) {
     this.table = table;
@@ -130,7 +130,8 @@ private @Nullable TextLookup textLookup;
   /** Estimates the cost of {@link #scan} over rowCount rows, in postings read. */
   public double estimateCost(double rowCount) {
     PostingLists lists = chooseLists(rowCount);
-    return lists == null ? estimateCostWithoutLists(rowCount)
+    return lists == null
+        ? estimateCostWithoutLists(rowCount)
         : lists.estimateCost(rowCount / table.getRowCount());
   }
 
@@ -156,7 +157,10 @@ private @Nullable TextLookup textLookup;
     }
     if (textLookup != null) {
       return textLookup.scan(
-          from, to, descending, (rows, count) -> sink.accept(rows, filterScattered(predicates, rows, count)));
+          from,
+          to,
+          descending,
+          (rows, count) -> sink.accept(rows, filterScattered(predicates, rows, count)));
     }
     int[] rows = new int[BatchSink.BATCH_SIZE];
     int start = from;
@@ -337,7 +341,8 @@ private @Nullable TextLookup textLookup;
   private @Nullable PostingLists chooseLists(double rowCount) {
     PostingLists best = null;
     List<PostingLists> choices = getCandidates();
-double bestCost = estimateCostWithoutLists(rowCount); for (PostingLists lists : choices) {
+    double bestCost = estimateCostWithoutLists(rowCount);
+    for (PostingLists lists : choices) {
       double cost = lists.estimateCost(rowCount / table.getRowCount());
       if (cost < bestCost) {
         best = lists;
@@ -355,7 +360,8 @@ double bestCost = estimateCostWithoutLists(rowCount); for (PostingLists lists : 
     for (int i = 0; !unsatisfiable && i < predicates.length; i++) {
       TextLookup lookup = predicates[i] instanceof TextPredicate text ? text.findLookup() : null;
       if (lookup != null
-          && (textLookup == null || lookup.estimateMatchCount() < textLookup.estimateMatchCount())) {
+          && (textLookup == null
+              || lookup.estimateMatchCount() < textLookup.estimateMatchCount())) {
         textLookup = lookup;
       }
     }
@@ -365,7 +371,7 @@ double bestCost = estimateCostWithoutLists(rowCount); for (PostingLists lists : 
   private List<PostingLists> getCandidates() {
     if (candidates == null) {
       candidates = new ArrayList<>(2);
-chooseTextLookup();
+      chooseTextLookup();
       List<PostingIndex.Lookup> lookups = new ArrayList<>();
       for (int i = 0; !unsatisfiable && i < table.getIndexes().size(); i++) {
         PostingIndex.Lookup lookup = table.getIndexes().get(i).planLookup(filters);

@@ -110,7 +110,8 @@ public final class SegmentReindexer {
         table.maxOrdinalDelta(),
         table.columns(),
         indexes,
-        table.sums(), IndexPlanner.planTextIndexes(schema, getView(table), table.rowCount()));
+        table.sums(),
+        IndexPlanner.planTextIndexes(schema, getView(table), table.rowCount()));
   }
 
   private static boolean isClustered(Table table, Field field) {

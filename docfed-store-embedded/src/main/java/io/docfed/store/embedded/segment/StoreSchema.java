@@ -69,14 +69,18 @@ public record StoreSchema(Schema schema, Source source) {
     return "rules=%s filters=%s bindings=%s indexes=%s zones=%s sums=%s"
             .formatted(
                 derivesIndexes() ? IndexPlanner.PLANNER_VERSION : "none",
-                Arrays.stream(FieldFilter.Operator.values()).filter(operator -> operator != FieldFilter.Operator.TEXT).map(this::listFields).toList(),
+                Arrays.stream(FieldFilter.Operator.values())
+                    .filter(operator -> operator != FieldFilter.Operator.TEXT)
+                    .map(this::listFields)
+                    .toList(),
                 capabilities.scan()
                     ? "none"
                     : fields.stream().filter(capabilities.bindingFields()::contains).toList(),
                 getViews().stream().map(this::getCompositeIndexes).toList(),
                 fields.stream().filter(this::needsZoneMap).toList(),
                 fields.stream().filter(this::needsStoredSum).toList())
-        + describeTextIndexes() + describeDroppedParts();
+        + describeTextIndexes()
+        + describeDroppedParts();
   }
 
   private String describeTextIndexes() {

@@ -6,7 +6,7 @@ import java.nio.charset.StandardCharsets;
 /** Sorted distinct strings, whose codes are their ranks, with a hash table from string to code. */
 final class StringTable {
   private final int size;
-private final long byteCount;
+  private final long byteCount;
   private final Memory memory;
   private final long bytesOffset;
   private final PackedArray offsets;
@@ -17,7 +17,7 @@ private final long byteCount;
 
   StringTable(SegmentLayout.Strings layout, SectionAllocator sections) {
     size = layout.count();
-byteCount = layout.byteCount();
+    byteCount = layout.byteCount();
     memory = sections.getMemory();
     bytesOffset = sections.allocate(layout.byteCount());
     offsets = sections.allocateArray(size + 1L, layout.byteCount());
@@ -30,10 +30,10 @@ byteCount = layout.byteCount();
   }
 
   long getByteCount() {
-return byteCount;
-}
+    return byteCount;
+  }
 
-/** Codes must be set in ascending order. */
+  /** Codes must be set in ascending order. */
   void set(int code, byte[] array, int offset, int length) {
     long start = offsets.get(code);
     memory.putBytes(bytesOffset + start, array, offset, length);

@@ -1,7 +1,4 @@
 package io.docfed.store.embedded.segment;
-import io.docfed.model.subquery.FieldFilter;
-import java.util.IdentityHashMap;
-import java.util.Map;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.io.ByteWriter;
@@ -9,10 +6,12 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +40,8 @@ public final class Table {
   private final StoredColumn[] columns;
   private final @Nullable PackedArray[] sums;
   private final List<PostingIndex> indexes = new ArrayList<>();
-  private final Map<StoredColumn, TextIndex> textIndexes = new IdentityHashMap<>();
-private final long indexesStart;
+  private final IdentityHashMap<StoredColumn, TextIndex> textIndexes = new IdentityHashMap<>();
+  private final long indexesStart;
   private final long indexesEnd;
 
   /** A copy of firstRows. A thread that still sees null reads the file. */
@@ -291,7 +290,11 @@ private final long indexesStart;
     if (filter.filter() instanceof FieldFilter.Text text
         && getColumn(text.field()) instanceof StringColumn column) {
       return new ColumnFilter(
-          column, new TextPredicate(column, text.pattern(), textIndexes.get(column)), 0, Integer.MAX_VALUE, null);
+          column,
+          new TextPredicate(column, text.pattern(), textIndexes.get(column)),
+          0,
+          Integer.MAX_VALUE,
+          null);
     }
     return switch (getColumn(filter.filter().field())) {
       case NumberColumn column -> column.compile(filter.filter());
@@ -348,6 +351,6 @@ private final long indexesStart;
 
   void buildIndexes() {
     indexes.forEach(PostingIndex::build);
-textIndexes.values().forEach(TextIndex::build);
+    textIndexes.values().forEach(TextIndex::build);
   }
 }

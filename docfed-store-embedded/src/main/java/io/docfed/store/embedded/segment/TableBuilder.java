@@ -85,7 +85,9 @@ final class TableBuilder {
         new IndexPlanner(schema, view, layouts, rowCount, documentCount, maxHeapBytes)
             .planIndexes(
                 field ->
-                    ((NumberColumnBuilder) columns[view.fields().indexOf(field)]).isClustered()), sums, IndexPlanner.planTextIndexes(schema, view, rowCount));
+                    ((NumberColumnBuilder) columns[view.fields().indexOf(field)]).isClustered()),
+        sums,
+        IndexPlanner.planTextIndexes(schema, view, rowCount));
   }
 
   void beginWrite(SegmentData data) {

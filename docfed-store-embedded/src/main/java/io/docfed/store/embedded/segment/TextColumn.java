@@ -22,12 +22,12 @@ final class TextColumn implements StringColumn {
   private final BitField tails;
 
   private final long tailsOffset;
-private final long tailByteCount;
+  private final long tailByteCount;
 
   TextColumn(SegmentLayout.Text layout, RowAllocator rows, SectionAllocator sections) {
     heads = new StringTable(layout.heads(), sections);
     inline = layout.inline();
-tailByteCount = layout.tailByteCount();
+    tailByteCount = layout.tailByteCount();
     headCodes = rows.allocateCode(heads.size() - 1L);
     nullFlags = rows.allocateCode(layout.hasNulls() ? 1 : 0);
     tailLengths = rows.allocateCode(layout.maxTailLength());
@@ -53,12 +53,12 @@ tailByteCount = layout.tailByteCount();
   }
 
   @Override
-public BitField getEntryCodes() {
-return headCodes;
-}
+  public BitField getEntryCodes() {
+    return headCodes;
+  }
 
-@Override
-public StringTable getEntries() {
+  @Override
+  public StringTable getEntries() {
     return heads;
   }
 

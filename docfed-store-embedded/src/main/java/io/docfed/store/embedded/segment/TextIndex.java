@@ -20,7 +20,9 @@ record TextIndex(
     InvertedLists entryRows,
     @Nullable TrigramLists tailTrigrams) {
 
-  /** Letters and their cases follow the JDK's Unicode version, so another JDK rebuilds the index. */
+  /**
+   * Letters and their cases follow the JDK's Unicode version, so another JDK rebuilds the index.
+   */
   static final int ANALYZER_VERSION = Runtime.version().feature();
 
   private static final int MAX_TRIGRAM_COUNT = 255;

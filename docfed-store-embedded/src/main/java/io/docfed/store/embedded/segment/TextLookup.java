@@ -8,8 +8,9 @@ import java.util.List;
 
 /**
  * The candidate rows of one pattern in a {@link TextIndex}: all rows of the entries that may match
- * by themselves, and the rows whose tail supplies what their entry lacks. Rows are listed in growing
- * windows, so a page reads only the start of each list. Costs are in postings read. For one thread.
+ * by themselves, and the rows whose tail supplies what their entry lacks. Rows are listed in
+ * growing windows, so a page reads only the start of each list. Costs are in postings read. For one
+ * thread.
  */
 final class TextLookup {
   private static final int TERM_BITS = 8;

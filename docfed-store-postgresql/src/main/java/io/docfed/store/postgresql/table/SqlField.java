@@ -51,8 +51,9 @@ public interface SqlField {
               alias,
               range.min() == Long.MIN_VALUE ? null : range.min(),
               range.max() == Long.MAX_VALUE ? null : range.max() + 1);
-      case FieldFilter.Text _ -> throw new IllegalArgumentException("a PostgreSQL store does not accept " + filter);
-case FieldFilter.Prefix prefix ->
+      case FieldFilter.Text _ ->
+          throw new IllegalArgumentException("a PostgreSQL store does not accept " + filter);
+      case FieldFilter.Prefix prefix ->
           matchRange(alias, prefix.prefix(), findPrefixEnd(prefix.prefix()));
     };
   }
