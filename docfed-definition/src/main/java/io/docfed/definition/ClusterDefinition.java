@@ -2,6 +2,7 @@ package io.docfed.definition;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.definition.placement.NodeGroup;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -127,6 +129,21 @@ public record ClusterDefinition(
             source.withPlacement(
                 requireNonNull(rangesBySource.get(source.name())),
                 topology.getReplicas(source.name(), 0).size()));
+  }
+
+  /**
+   * Returns whether this is the next version after {@code previous}, and differs only in the nodes
+   * that hold the same shards. No node changes its shard or its address.
+   */
+  public boolean changesOnlyReplicasOf(ClusterDefinition previous) {
+    Map<String, Topology.Node> earlier = Maps.uniqueIndex(previous.nodes, Topology.Node::name);
+    return version == previous.version + 1
+        && federationText.equals(previous.federationText)
+        && rangesBySource.equals(previous.rangesBySource)
+        && history.equals(previous.history)
+        && Set.copyOf(Lists.transform(nodes, NodeGroup::of))
+            .equals(Set.copyOf(Lists.transform(previous.nodes, NodeGroup::of)))
+        && nodes.stream().allMatch(node -> node.equals(earlier.getOrDefault(node.name(), node)));
   }
 
   /** Returns whether a node has the role, source and shard of {@code other}. */

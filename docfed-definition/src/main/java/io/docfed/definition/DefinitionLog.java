@@ -83,6 +83,16 @@ public final class DefinitionLog {
     return settings.resolve(definition, () -> listVersionsBefore(definition.version(), deadline));
   }
 
+  /** Like {@link #resolve}, for a process that has {@code previous}. */
+  public NodeDefinition resolveAfter(
+      NodeDefinition previous,
+      ClusterDefinition definition,
+      LocalSettings settings,
+      Deadline deadline) {
+    return settings.resolveAfter(
+        previous, definition, () -> listVersionsBefore(definition.version(), deadline));
+  }
+
   /** Returns the unexpired proposal that would follow activeVersion, or null. */
   public @Nullable Proposal findProposal(long activeVersion, Deadline deadline) {
     Proposal proposal = decodeProposal(log.readMetadata(deadline));

@@ -1,7 +1,10 @@
 package io.docfed.definition;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +44,44 @@ public record LocalSettings(Topology topology, @Nullable ClusterFiles files) {
   public NodeDefinition resolve(
       ClusterDefinition definition, Supplier<List<ClusterDefinition>> earlierVersions) {
     Supplier<List<ClusterDefinition>> versions = Suppliers.memoize(earlierVersions::get);
+    return new NodeDefinition(
+        definition, resolveFederation(definition, versions), resolveTopology(definition, versions));
+  }
+
+  /**
+   * Like {@link #resolve}, but reuses the federation of {@code previous} if only replicas change.
+   */
+  NodeDefinition resolveAfter(
+      NodeDefinition previous,
+      ClusterDefinition definition,
+      Supplier<List<ClusterDefinition>> earlierVersions) {
+    // The store of an external database depends on its number of replicas.
+    boolean keepsFederation =
+        definition.changesOnlyReplicasOf(previous.definition())
+            && Sets.symmetricDifference(
+                    Set.copyOf(definition.nodes()), Set.copyOf(previous.definition().nodes()))
+                .stream()
+                .flatMap(node -> Stream.ofNullable(node.source()))
+                .noneMatch(
+                    name ->
+                        requireNonNull(previous.federation().findSource(name))
+                            .store()
+                            .getProperties()
+                            .hasExternalDatabase());
+    return keepsFederation
+        ? new NodeDefinition(
+            definition,
+            previous.federation(),
+            resolveTopology(definition, Suppliers.memoize(earlierVersions::get)),
+            true)
+        : resolve(definition, earlierVersions);
+  }
+
+  private Topology resolveTopology(
+      ClusterDefinition definition, Supplier<List<ClusterDefinition>> versions) {
     List<Topology.Node> nodes = new ArrayList<>(topology.getNodes(Topology.Role.COMMIT_LOG));
     definition.nodes().forEach(node -> nodes.add(resolveAddress(node, versions)));
-    return new NodeDefinition(
-        definition, resolveFederation(definition, versions), new Topology(nodes));
+    return new Topology(nodes);
   }
 
   private Topology.Node resolveAddress(

@@ -8,9 +8,23 @@ import io.docfed.rpc.Topology;
  *
  * @param federation with this machine's own connection options
  * @param topology with the commit log's nodes, and this machine's own addresses
+ * @param changesOnlyReplicas whether it has the previous version's federation, so that a runtime of
+ *     that version can adopt it in place
  */
 public record NodeDefinition(
-    ClusterDefinition definition, Federation federation, Topology topology) {
+    ClusterDefinition definition,
+    Federation federation,
+    Topology topology,
+    boolean changesOnlyReplicas) {
+  public NodeDefinition(ClusterDefinition definition, Federation federation, Topology topology) {
+    this(definition, federation, topology, false);
+  }
+
+  /** Returns whether the runtime of {@code runningVersion} needs only this version's topology. */
+  public boolean canAdvanceFrom(long runningVersion) {
+    return changesOnlyReplicas && runningVersion == getVersion() - 1;
+  }
+
   public long getVersion() {
     return definition.version();
   }

@@ -3,9 +3,11 @@ package io.docfed.rpc;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
@@ -21,12 +23,16 @@ public final class Peer implements AutoCloseable {
   /** A tunnel or a shaper often limits each connection to less than the link. */
   private static final int FILE_COPY_LINK_COUNT = 4;
 
+  private static final Duration CLOSE_DELAY = Duration.ofMinutes(10);
+  private static final Duration COLD_DURATION = Duration.ofSeconds(20);
+
   private final Transport transport;
   private final Topology.Node node;
   private final Link interactive;
   private final Link bulk;
   private final List<Link> fileCopies;
   private final AtomicInteger fileCopyCallCount = new AtomicInteger();
+  private volatile Deadline coldExpiry = Deadline.afterMillis(0);
 
   Peer(Transport transport, Topology.Node node, Outbox interactiveOutbox, Outbox bulkOutbox) {
     this.transport = transport;
@@ -37,6 +43,17 @@ public final class Peer implements AutoCloseable {
         Stream.generate(() -> new Link(transport, node, TrafficClass.FILE_COPY, bulkOutbox))
             .limit(FILE_COPY_LINK_COUNT)
             .toList();
+  }
+
+  /**
+   * Records that the node has just joined, so that replica groups warm it before they rely on it.
+   */
+  public void markCold() {
+    coldExpiry = Deadline.after(COLD_DURATION);
+  }
+
+  public boolean isCold() {
+    return !coldExpiry.isExpired();
   }
 
   public Topology.Node getNode() {
@@ -141,6 +158,12 @@ public final class Peer implements AutoCloseable {
 
   Stream<Link> streamQueryLinks() {
     return Stream.of(interactive, bulk);
+  }
+
+  /** Closes this client once the calls in flight have had ample time to end. */
+  public void closeLater() {
+    CompletableFuture.delayedExecutor(CLOSE_DELAY.toNanos(), TimeUnit.NANOSECONDS)
+        .execute(this::close);
   }
 
   @Override

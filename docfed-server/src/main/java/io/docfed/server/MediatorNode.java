@@ -2,12 +2,12 @@ package io.docfed.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.NodeDefinition;
-import io.docfed.definition.host.CallAdmission;
 import io.docfed.definition.host.DefinitionHost;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.admission.AdmissionController;
@@ -36,8 +36,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +62,14 @@ public final class MediatorNode implements AutoCloseable {
   /** Covers the amendments that other mediators have forwarded, which are not requests here. */
   private static final Duration MIN_RETIREMENT_TIME = Duration.ofSeconds(10);
 
-  private record OpenRuntime(long version, MediatorViews views, Closer resources) {}
+  /**
+   * {@code adopter} takes a version that only moves replicas, or returns false if it cannot now.
+   */
+  private record OpenRuntime(
+      NodeDefinition definition,
+      MediatorViews views,
+      Closer resources,
+      Predicate<NodeDefinition> adopter) {}
 
   private record RetiredRuntime(Closer resources, long retirementNanos) {}
 
@@ -139,7 +150,14 @@ public final class MediatorNode implements AutoCloseable {
 
   private boolean switchTo(NodeDefinition definition) throws IOException {
     OpenRuntime previous = current;
-    if (previous == null || previous.version() != definition.getVersion()) {
+    if (previous != null && tryAdvance(previous, definition)) {
+      current =
+          new OpenRuntime(definition, previous.views(), previous.resources(), previous.adopter());
+      LOG.info(
+          "Node {} has adopted the replicas of version {}",
+          bootstrap.nodeName(),
+          definition.getVersion());
+    } else if (previous == null || previous.definition().getVersion() != definition.getVersion()) {
       Closer resources = Closer.create();
       try {
         current = openRuntime(definition, previous == null ? null : previous.views(), resources);
@@ -159,6 +177,15 @@ public final class MediatorNode implements AutoCloseable {
       retired.removeFirst().resources().close();
     }
     return true;
+  }
+
+  /** Keeps the connections, plans and caches. Amendments are routed by the list of mediators. */
+  private boolean tryAdvance(OpenRuntime runtime, NodeDefinition next) {
+    return next.canAdvanceFrom(runtime.definition().getVersion())
+        && getTopology(next)
+            .getNodes(Topology.Role.MEDIATOR)
+            .equals(getTopology(runtime.definition()).getNodes(Topology.Role.MEDIATOR))
+        && runtime.adopter().test(next);
   }
 
   private boolean isUnused(RetiredRuntime runtime) {
@@ -209,26 +236,43 @@ public final class MediatorNode implements AutoCloseable {
     resources.register(mediator::close);
     Routes routes = mediator.createPeerRoutes(admission);
     views.getHost().addRoutes(routes);
-    List<Peer> sourcePeers =
-        topology.getNodes(Topology.Role.SOURCE).stream().map(transport::connect).toList();
+    Map<Topology.Node, Peer> monitorPeers = new HashMap<>();
+    Consumer<NodeDefinition> publisher =
+        published -> {
+          List<Topology.Node> sourceNodes = published.topology().getNodes(Topology.Role.SOURCE);
+          Map<Topology.Node, Peer> removedPeers =
+              Maps.filterKeys(monitorPeers, node -> !sourceNodes.contains(node));
+          removedPeers.values().forEach(Peer::closeLater);
+          removedPeers.clear();
+          List<Peer> sourcePeers =
+              sourceNodes.stream()
+                  .map(node -> monitorPeers.computeIfAbsent(node, transport::connect))
+                  .toList();
+          host.openGate(published, routes);
+          runtimes.publish(
+              new MediatorRuntime(
+                  mediator,
+                  new ClusterMonitor(federation, commitLog, sourcePeers),
+                  views,
+                  DefinitionStatus.createMonitor(host.getDefinitions(), published.definition())));
+        };
 
     if (previousViews != null) {
       Deadline.after(VIEW_TIMEOUT).pollUntil(views::isReady);
     }
-    runtimes.publish(
-        new MediatorRuntime(
-            mediator,
-            new ClusterMonitor(federation, commitLog, sourcePeers),
-            views,
-            DefinitionStatus.createMonitor(host.getDefinitions(), definition.definition())));
-    host.getGate()
-        .open(
-            new CallAdmission(
-                definition.getVersion(),
-                history.oldestCompatibleVersion(),
-                CallAdmission.Phase.OPEN),
-            routes);
-    return new OpenRuntime(definition.getVersion(), views, resources);
+    publisher.accept(definition);
+    return new OpenRuntime(
+        definition,
+        views,
+        resources,
+        later ->
+            mediator.tryRunBetweenImports(
+                () -> {
+                  sources.adoptTopology(later.topology());
+                  transport.getBinding().advanceTo(later.getVersion());
+                  views.adoptTopology(later.topology(), transport);
+                  publisher.accept(later);
+                }));
   }
 
   /**

@@ -8,8 +8,11 @@ import io.docfed.rpc.DefinitionBinding;
  * @param version that of the node's runtime, or {@link DefinitionBinding#UNBOUND_VERSION} if it has
  *     none
  * @param oldestReadVersion the oldest version that reads the same rows as the node's
+ * @param oldestWriteVersion the oldest version whose writes it prepares. The log refuses to commit
+ *     those of an earlier version than its own, and their mediator then starts again
  */
-public record CallAdmission(long version, long oldestReadVersion, Phase phase) {
+public record CallAdmission(
+    long version, long oldestReadVersion, long oldestWriteVersion, Phase phase) {
   public static final CallAdmission CLOSED =
       new CallAdmission(DefinitionBinding.UNBOUND_VERSION, 0, Phase.CLOSED);
 
@@ -31,8 +34,12 @@ public record CallAdmission(long version, long oldestReadVersion, Phase phase) {
     REFUSE
   }
 
+  public CallAdmission(long version, long oldestReadVersion, Phase phase) {
+    this(version, oldestReadVersion, version, phase);
+  }
+
   public CallAdmission withPhase(Phase nextPhase) {
-    return new CallAdmission(version, oldestReadVersion, nextPhase);
+    return new CallAdmission(version, oldestReadVersion, oldestWriteVersion, nextPhase);
   }
 
   public Action decide(long callVersion, boolean isWrite) {
@@ -43,8 +50,7 @@ public record CallAdmission(long version, long oldestReadVersion, Phase phase) {
       return Action.HOLD;
     }
     boolean isBound = callVersion != DefinitionBinding.UNBOUND_VERSION;
-    // The log would refuse to commit a write of an earlier version.
-    if (isBound && callVersion < (isWrite ? version : oldestReadVersion)) {
+    if (isBound && callVersion < (isWrite ? oldestWriteVersion : oldestReadVersion)) {
       return Action.REFUSE;
     }
     return isWrite && phase == Phase.READS_ONLY ? Action.HOLD : Action.SERVE;

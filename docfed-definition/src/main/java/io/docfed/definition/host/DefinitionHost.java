@@ -79,7 +79,7 @@ public final class DefinitionHost implements AutoCloseable {
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private @Nullable RpcServer server;
   private @Nullable Thread thread;
-  private @Nullable NodeDefinition active;
+  private volatile @Nullable NodeDefinition active;
   private volatile @Nullable DocfedException lastProblem;
 
   /** {@code isWriteMethod} tests the RPC methods that only the node's own version may call. */
@@ -128,7 +128,20 @@ public final class DefinitionHost implements AutoCloseable {
   }
 
   public NodeDefinition resolve(ClusterDefinition definition) {
-    return definitions.resolve(definition, bootstrap.settings(), lifetime);
+    NodeDefinition known = active;
+    return known == null
+        ? definitions.resolve(definition, bootstrap.settings(), lifetime)
+        : definitions.resolveAfter(known, definition, bootstrap.settings(), lifetime);
+  }
+
+  /** Passes the calls that the definition admits to {@code routes}. */
+  public void openGate(NodeDefinition definition, Routes routes) {
+    gate.open(
+        new CallAdmission(
+            definition.getVersion(),
+            definition.definition().history().oldestCompatibleVersion(),
+            CallAdmission.Phase.OPEN),
+        routes);
   }
 
   /** Holds all calls, also the running ones, which the next runtime then answers. */
@@ -172,15 +185,17 @@ public final class DefinitionHost implements AutoCloseable {
   /** Skips the versions between the node's and the newest. */
   private NodeDefinition readActive() throws IOException {
     NodeDefinition known = active;
-    if (known == null) {
-      checkFeatureLevel();
+    if (known != null) {
+      long version = definitions.getCommitLog().readHead(lifetime).definitionVersion();
+      NodeDefinition next =
+          addOwnLearner(
+              version == known.getVersion()
+                  ? known
+                  : resolve(requireNonNull(definitions.findVersion(version, lifetime))));
+      active = next;
+      return next;
     }
-    if (known != null
-        && known.getVersion()
-            == definitions.getCommitLog().readHead(lifetime).definitionVersion()) {
-      active = addOwnLearner(known);
-      return active;
-    }
+    checkFeatureLevel();
     ClusterFiles files = bootstrap.settings().files();
     ClusterDefinition definition =
         files == null
@@ -191,15 +206,14 @@ public final class DefinitionHost implements AutoCloseable {
           ErrorCode.COMMIT_LOG_UNAVAILABLE,
           "the commit log has no definition yet, and this node has no federation file");
     }
-    if (known == null
-        && files != null
-        && !files.federationText().equals(definition.federationText())) {
+    if (files != null && !files.federationText().equals(definition.federationText())) {
       LOG.warn(
           "The federation file differs from version {} of the cluster definition, which this node runs. An edit takes effect with `docfed cluster apply`",
           definition.version());
     }
-    active = addOwnLearner(resolve(definition));
-    return active;
+    NodeDefinition first = addOwnLearner(resolve(definition));
+    active = first;
+    return first;
   }
 
   private void checkFeatureLevel() throws IOException {
@@ -227,7 +241,8 @@ public final class DefinitionHost implements AutoCloseable {
         definition.definition(),
         definition.federation(),
         new Topology(
-            Stream.concat(definition.topology().nodes().stream(), Stream.of(own)).toList()));
+            Stream.concat(definition.topology().nodes().stream(), Stream.of(own)).toList()),
+        definition.changesOnlyReplicas());
   }
 
   /** Stops following, and returns once the role's methods no longer run. */

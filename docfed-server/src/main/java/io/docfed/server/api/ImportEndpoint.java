@@ -45,17 +45,18 @@ public final class ImportEndpoint {
   }
 
   private void importBody(Exchange exchange) throws IOException {
+    Mediator current = mediator.get();
     if (!permit.tryAcquire()) {
       throw new DocfedException(
           ErrorCode.OVERLOADED,
           MAX_IMPORT_COUNT + " imports already run on this mediator; retry later");
     }
+    current.getImportLock().lock();
     try {
       Deadline deadline = exchange.request().start(Duration.ofDays(7).toMillis()).getDeadline();
       String queryId = QueryId.format(exchange.request().getId());
       Importer.Result result =
-          mediator
-              .get()
+          current
               .createImporter(
                   deadline, progress -> LOG.debug("import query_id={}: {}", queryId, progress))
               .importJsonLines("the request body", openCheckedBody(exchange));
@@ -65,6 +66,7 @@ public final class ImportEndpoint {
               .put("document_count", result.documentCount())
               .put("snapshot", result.snapshot()));
     } finally {
+      current.getImportLock().unlock();
       permit.release();
     }
   }

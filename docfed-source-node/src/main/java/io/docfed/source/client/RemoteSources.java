@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 /** The client of all source nodes in a cluster. */
 public final class RemoteSources implements SourceClient, ShardWriter, AutoCloseable {
   private final Schema schema;
-  private final List<ReplicaSet> replicaSets;
+  private final Transport transport;
+  private volatile List<ReplicaSet> replicaSets;
   private final Map<String, CostEstimator> costEstimators = new HashMap<>();
   private final Map<Source, OwnerDatabaseClient> ownerDatabases;
 
@@ -48,6 +49,7 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
 
   public RemoteSources(Federation federation, Topology topology, Transport transport) {
     schema = federation.getSchema();
+    this.transport = transport;
     replicaSets =
         federation.getShards().stream()
             .map(
@@ -65,6 +67,14 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
             source ->
                 new OwnerDatabaseClient(
                     schema, replicaSets.get(federation.getShards(source).getFirst().index())));
+  }
+
+  /**
+   * Sends later calls to the replicas of {@code topology}, which has the same shards. An import
+   * that has begun stays on the earlier ones, and must not commit under the later version.
+   */
+  public void adoptTopology(Topology topology) {
+    replicaSets = replicaSets.stream().map(set -> set.adoptTopology(topology, transport)).toList();
   }
 
   @Override

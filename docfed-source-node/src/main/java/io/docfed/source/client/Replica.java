@@ -38,6 +38,9 @@ final class Replica {
 
   Replica(Peer peer) {
     this.peer = peer;
+    if (peer.isCold()) {
+      slowStart.recordOutage();
+    }
   }
 
   /**

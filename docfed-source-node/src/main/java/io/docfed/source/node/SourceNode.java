@@ -3,6 +3,7 @@ package io.docfed.source.node;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.definition.host.OtherReplicas;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
@@ -209,9 +210,12 @@ public final class SourceNode implements AutoCloseable {
     return storage;
   }
 
-  /** Adopts the replicas of a later definition. A node of an external database must reopen. */
-  public void updateReplicas(Topology topology) {
+  /**
+   * Continues under the version to which its binding has advanced, with that version's replicas.
+   */
+  public void adoptTopology(Topology topology) {
     otherReplicas.update(topology);
+    LockSupport.unpark(followerThread);
   }
 
   /** See {@link KnownSources#setFederation}. */

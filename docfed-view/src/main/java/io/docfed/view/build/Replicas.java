@@ -1,5 +1,7 @@
 package io.docfed.view.build;
 
+import io.docfed.definition.host.OtherReplicas;
+import io.docfed.definition.placement.NodeGroup;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
@@ -16,13 +18,14 @@ public record Replicas(List<Peer> peers, int ownIndex) {
 
   /** Connects to the other nodes with the same role and shard. The transport closes the peers. */
   public static Replicas connect(Topology topology, Topology.Node own, Transport transport) {
-    List<Topology.Node> nodes =
-        topology.getNodes(own.role()).stream()
-            .filter(node -> node.shardIndex() == own.shardIndex())
-            .toList();
+    return of(new OtherReplicas(topology, own, transport), topology, own);
+  }
+
+  /** Returns replicas whose peers follow {@code others}. An outdated index only delays a build. */
+  public static Replicas of(OtherReplicas others, Topology topology, Topology.Node own) {
     return new Replicas(
-        nodes.stream().filter(node -> !node.equals(own)).map(transport::connect).toList(),
-        nodes.indexOf(own));
+        others.getPeers(),
+        topology.nodes().stream().filter(NodeGroup.of(own)::contains).toList().indexOf(own));
   }
 
   /** Returns whether this process is the first choice to build the slice with that number. */

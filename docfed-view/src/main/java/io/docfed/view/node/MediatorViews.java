@@ -21,10 +21,10 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,14 +48,21 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
 
   private final ViewHost host;
   private final List<MaterializedView> remoteViews;
-  private final List<Peer> peers;
   private final ViewImportClient importClient;
+
   private final Map<Peer, Optional<ViewHostStatus>> statuses = new ConcurrentHashMap<>();
   private final Map<String, List<ViewShard>> shardsByView = new ConcurrentHashMap<>();
-  private final List<Replica> replicas = new ArrayList<>();
+  private final List<Replica> localReplicas = new ArrayList<>();
   private final Deadline lifetime = Deadline.createUnlimited();
   private volatile boolean hasListedReadyHost;
   private volatile Set<Peer> coldNodes = Set.of();
+
+  /**
+   * The definition's view nodes. {@link #peers} follows them once the added ones have been polled.
+   */
+  private volatile List<Peer> assignedPeers;
+
+  private volatile List<Peer> peers;
 
   /** Takes over the slices of {@code previous}, the views of an earlier definition, if not null. */
   public MediatorViews(
@@ -93,30 +100,55 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
             settings.withMaxByteCount(maxByteCount),
             previous == null ? null : previous.host);
     importClient = new ViewImportClient(federation, topology, transport, environment.log());
-    peers = topology.getNodes(Topology.Role.VIEW).stream().map(transport::connect).toList();
+    assignedPeers = topology.getNodes(Topology.Role.VIEW).stream().map(transport::connect).toList();
+    peers = assignedPeers;
     for (MaterializedView view : localViews) {
-      replicas.add(
+      localReplicas.add(
           new Replica(
               view.name(),
               topology.getNode(nodeName),
               () -> host.getStatus().findView(view.name()).orElse(null)));
     }
-    for (MaterializedView view : remoteViews) {
-      for (Peer peer : peers) {
-        replicas.add(
-            new Replica(
-                view.name(),
-                peer.getNode(),
-                () ->
-                    statuses
-                        .getOrDefault(peer, Optional.empty())
-                        .flatMap(status -> status.findView(view.name()))
-                        .orElse(null)));
+    listLocalShards();
+    Thread.startVirtualThread(this::pollLocalViews);
+    peers.forEach(this::startPolling);
+  }
+
+  /**
+   * Continues under a version that has the same view shards on other nodes. A removed node stays in
+   * use until the added ones have been polled, so that no search falls back to the sources.
+   */
+  public synchronized void adoptTopology(Topology topology, Transport transport) {
+    Map<Topology.Node, Peer> known = Maps.uniqueIndex(assignedPeers, Peer::getNode);
+    assignedPeers =
+        topology.getNodes(Topology.Role.VIEW).stream()
+            .map(
+                node ->
+                    Objects.requireNonNullElseGet(known.get(node), () -> transport.connect(node)))
+            .toList();
+    for (Peer peer : assignedPeers) {
+      if (!known.containsValue(peer)) {
+        peer.markCold();
+        startPolling(peer);
       }
     }
-    listLocalShards();
-    Thread.startVirtualThread(() -> repeatPoll(this::listLocalShards));
-    peers.forEach(peer -> Thread.startVirtualThread(() -> repeatPoll(() -> pollNode(peer))));
+    host.wakeUp();
+  }
+
+  private void startPolling(Peer peer) {
+    Thread.startVirtualThread(
+        () -> {
+          while (!lifetime.isExpired() && (assignedPeers.contains(peer) || peers.contains(peer))) {
+            pollNode(peer);
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+          }
+          statuses.remove(peer);
+          if (lifetime.isExpired()) {
+            peer.close();
+          } else {
+            peer.closeLater();
+          }
+        });
   }
 
   public ViewHost getHost() {
@@ -129,12 +161,26 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
       listLocalShards();
       hasListedReadyHost = true;
     }
-    return hasListedReadyHost && statuses.size() == peers.size();
+    return hasListedReadyHost && peers.stream().allMatch(statuses::containsKey);
   }
 
   @Override
   public List<Replica> listReplicas() {
-    return Collections.unmodifiableList(replicas);
+    List<Replica> replicas = new ArrayList<>(localReplicas);
+    for (MaterializedView view : remoteViews) {
+      for (Peer peer : assignedPeers) {
+        replicas.add(
+            new Replica(
+                view.name(),
+                peer.getNode(),
+                () ->
+                    statuses
+                        .getOrDefault(peer, Optional.empty())
+                        .flatMap(status -> status.findView(view.name()))
+                        .orElse(null)));
+      }
+    }
+    return replicas;
   }
 
   @Override
@@ -174,9 +220,9 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
     return coldNodes;
   }
 
-  private void repeatPoll(Runnable poll) {
+  private void pollLocalViews() {
     while (!lifetime.isExpired()) {
-      poll.run();
+      listLocalShards();
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }
@@ -199,8 +245,12 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   }
 
   private synchronized void recordStatus(Peer peer, Optional<ViewHostStatus> status) {
+    List<Peer> used =
+        assignedPeers.stream().allMatch(other -> other.equals(peer) || statuses.containsKey(other))
+            ? assignedPeers
+            : peers;
     Map<Peer, ViewHostStatus> known = new LinkedHashMap<>();
-    for (Peer other : peers) {
+    for (Peer other : used) {
       (other.equals(peer) ? status : statuses.getOrDefault(other, Optional.empty()))
           .ifPresent(value -> known.put(other, value));
     }
@@ -222,6 +272,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
                         publishShards(view.name(), listRemoteShards(view.name(), layout, known))),
             () -> remoteViews.forEach(view -> publishShards(view.name(), NO_SHARDS)));
     statuses.put(peer, status);
+    peers = used;
   }
 
   private List<ViewShard> listRemoteShards(

@@ -34,7 +34,7 @@ public interface ViewMonitor {
   /** Returns whether the mediator's stored views answer, and it has asked each view node once. */
   boolean isReady();
 
-  /** Returns the mediator's own replicas, and those of the view nodes. The list never changes. */
+  /** Returns the mediator's own replicas, and those of the view nodes. */
   List<Replica> listReplicas();
 
   /** Returns how long each view node has been ready, or empty for one that is not. */

@@ -5,8 +5,8 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.NodeDefinition;
-import io.docfed.definition.host.CallAdmission;
 import io.docfed.definition.host.DefinitionHost;
+import io.docfed.definition.host.OtherReplicas;
 import io.docfed.definition.host.Retirement;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class ViewNode implements AutoCloseable {
   private final Retirement retirement = new Retirement();
   private volatile @Nullable ViewHost host;
   private Closer resources = Closer.create();
+  private Consumer<NodeDefinition> topologyAdopter = _ -> {};
   private long version;
 
   private ViewNode(DefinitionHost.Bootstrap bootstrap, Path directory, BuildSettings settings) {
@@ -78,6 +80,12 @@ public final class ViewNode implements AutoCloseable {
 
   private boolean switchTo(NodeDefinition definition) throws IOException {
     boolean isAssigned = definition.runsNode(bootstrap.nodeName());
+    // A retired node advances too, because the mediators use it until they have polled its
+    // successor.
+    if (host != null && definition.canAdvanceFrom(version)) {
+      topologyAdopter.accept(definition);
+      version = definition.getVersion();
+    }
     if (isAssigned
         ? host != null && definition.getVersion() == version
         : host != null && retirement.isServing(0)) {
@@ -116,6 +124,7 @@ public final class ViewNode implements AutoCloseable {
     RemoteSources sources = new RemoteSources(federation, topology, transport);
     resources.register(sources::close);
 
+    OtherReplicas otherReplicas = new OtherReplicas(topology, node, transport);
     ViewHost previous = host;
     ViewHost next =
         new ViewHost(
@@ -124,7 +133,7 @@ public final class ViewNode implements AutoCloseable {
                 ViewLayout.listViews(federation, topology, Topology.Role.VIEW),
                 node.shardIndex(),
                 ViewLayout.countShards(topology),
-                Replicas.connect(topology, node, transport)),
+                Replicas.of(otherReplicas, topology, node)),
             directory.resolve("views"),
             settings,
             previous);
@@ -140,14 +149,15 @@ public final class ViewNode implements AutoCloseable {
       definitionHost.suspendCalls();
     }
     host = next;
-    definitionHost
-        .getGate()
-        .open(
-            new CallAdmission(
-                definition.getVersion(),
-                history.oldestCompatibleVersion(),
-                CallAdmission.Phase.OPEN),
-            routes);
+    definitionHost.openGate(definition, routes);
+    topologyAdopter =
+        later -> {
+          sources.adoptTopology(later.topology());
+          otherReplicas.update(later.topology());
+          transport.getBinding().advanceTo(later.getVersion());
+          next.wakeUp();
+          definitionHost.openGate(later, routes);
+        };
   }
 
   @Override

@@ -51,6 +51,13 @@ public final class SourceHost implements AutoCloseable {
   /** How long calls wait for a reopened store to become ready. */
   private static final Duration READY_TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * A mediator that has adopted a version in place would take the refusal of a write that it sent
+   * just before for an outage. An import of the earlier version, which cannot commit, ends after
+   * this time.
+   */
+  private static final Duration EARLIER_WRITE_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(1);
 
   /** Starts what runs beside the node for one version, such as a live source's capture. */
@@ -84,6 +91,8 @@ public final class SourceHost implements AutoCloseable {
   private @Nullable Closer companionResources;
   private volatile Routes companionRoutes = createCompanionRoutes();
   private long servedVersion;
+  private long oldestWriteVersion;
+  private Deadline earlierWriteExpiry = Deadline.afterMillis(0);
 
   private SourceHost(DefinitionHost.Bootstrap bootstrap, Path directory, Companion companion) {
     this.bootstrap = bootstrap;
@@ -180,14 +189,20 @@ public final class SourceHost implements AutoCloseable {
     if (current != null && !needsReopen(current, definition)) {
       marker.keepFiles();
       current.node().setKnownSources(definition.federation());
-      current.node().updateReplicas(definition.topology());
       current.binding().advanceTo(definition.getVersion());
+      current.node().adoptTopology(definition.topology());
     } else {
       current = reopen(definition, definition.getVersion());
       if (current == null) {
         return;
       }
     }
+    if (!definition.canAdvanceFrom(servedVersion)) {
+      oldestWriteVersion = definition.getVersion();
+    } else if (earlierWriteExpiry.isExpired()) {
+      oldestWriteVersion = servedVersion;
+    }
+    earlierWriteExpiry = Deadline.after(EARLIER_WRITE_TIMEOUT);
     servedVersion = definition.getVersion();
     current.node().setFirstSnapshot(getFirstSnapshot(definition));
     openGate(current, definition);
@@ -358,6 +373,9 @@ public final class SourceHost implements AutoCloseable {
             new CallAdmission(
                 current.binding().getVersion(),
                 definition.definition().history().oldestCompatibleVersion(),
+                earlierWriteExpiry.isExpired()
+                    ? current.binding().getVersion()
+                    : oldestWriteVersion,
                 current.node().acceptsWrites()
                     ? CallAdmission.Phase.OPEN
                     : CallAdmission.Phase.READS_ONLY),

@@ -1,7 +1,6 @@
-package io.docfed.source.node;
+package io.docfed.definition.host;
 
-import static java.util.Objects.requireNonNull;
-
+import io.docfed.definition.placement.NodeGroup;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
@@ -11,31 +10,32 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * The other replicas of a node's shard. The lists follow {@link #update}, so that a change of the
- * placement does not reopen the store. Thread-safe.
+ * placement needs no new runtime. Thread-safe.
  */
-final class OtherReplicas {
+public final class OtherReplicas {
   private final Topology.Node own;
   private final Transport transport;
   private final List<Topology.Node> nodes = new CopyOnWriteArrayList<>();
   private final List<Peer> peers = new CopyOnWriteArrayList<>();
 
-  OtherReplicas(Topology topology, Topology.Node own, Transport transport) {
+  public OtherReplicas(Topology topology, Topology.Node own, Transport transport) {
     this.own = own;
     this.transport = transport;
     update(topology);
   }
 
-  List<Topology.Node> getNodes() {
+  public List<Topology.Node> getNodes() {
     return Collections.unmodifiableList(nodes);
   }
 
-  List<Peer> getPeers() {
+  public List<Peer> getPeers() {
     return Collections.unmodifiableList(peers);
   }
 
-  synchronized void update(Topology topology) {
+  public synchronized void update(Topology topology) {
     List<Topology.Node> current =
-        topology.getReplicas(requireNonNull(own.source()), own.shardIndex()).stream()
+        topology.nodes().stream()
+            .filter(NodeGroup.of(own)::contains)
             .filter(replica -> !replica.name().equals(own.name()))
             .toList();
     for (Topology.Node node : current) {
