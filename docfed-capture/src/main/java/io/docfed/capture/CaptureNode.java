@@ -14,17 +14,26 @@ import io.docfed.rpc.Transport;
 import io.docfed.source.capture.CaptureProvider;
 import io.docfed.source.capture.OwnerDatabase;
 import io.docfed.source.client.RemoteSources;
+import io.docfed.source.node.definition.Companion;
+import io.docfed.source.retention.LogRetention;
 import io.docfed.source.wire.OwnerCall;
 import io.docfed.source.wire.SourceMethods;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Function;
 
-/** The {@link CaptureService} of one source node, under one version of the cluster definition. */
-public final class CaptureNode implements AutoCloseable {
+/**
+ * The {@link CaptureService} and the {@link LogRetention} of one source node, under one federation.
+ */
+public final class CaptureNode implements Companion.Session {
 
   private final CommitLog log;
   private final RemoteSources sources;
   private final CaptureService service;
+  private final Function<Topology, Closeable> retentionStarter;
+  private Closeable retention;
 
   private CaptureNode(
       Federation federation,
@@ -51,6 +60,8 @@ public final class CaptureNode implements AutoCloseable {
     service =
         CaptureService.start(
             environment, node.name(), topology.getReplicas(source.name(), 0).size() > 1);
+    retentionStarter = current -> LogRetention.startIfNeeded(federation, current, node, transport);
+    retention = retentionStarter.apply(topology);
   }
 
   /**
@@ -76,6 +87,7 @@ public final class CaptureNode implements AutoCloseable {
   }
 
   /** Serves the mediators' calls of the source's database. */
+  @Override
   public void addRoutes(Routes routes) {
     routes.addBlocking(
         SourceMethods.CALL_OWNER_DATABASE,
@@ -84,7 +96,15 @@ public final class CaptureNode implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void adoptTopology(Topology topology) throws IOException {
+    retention.close();
+    retention = retentionStarter.apply(topology);
+    sources.adoptTopology(topology);
+  }
+
+  @Override
+  public void close() throws IOException {
+    retention.close();
     service.close();
     sources.close();
     log.close();

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -54,11 +55,10 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory cluster = new ClusterDirectory(configFile.toAbsolutePath().resolveSibling(""));
-    ClusterConfig config =
-        cluster.addAuxiliaryNodes(ClusterConfig.loadWithoutFederation(configFile));
+    ClusterConfig config = addOwnNode(cluster, ClusterConfig.loadWithoutFederation(configFile));
     Topology.Role role = config.getNode(name).getRole();
     if (role != Topology.Role.COMMIT_LOG && role != Topology.Role.AGENT) {
-      config = cluster.addAuxiliaryNodes(ClusterConfig.load(configFile));
+      config = addOwnNode(cluster, ClusterConfig.load(configFile));
     }
     if (printsJvmOptions) {
       NodeConfig node = config.getNode(name);
@@ -88,6 +88,18 @@ final class NodeCommand implements Callable<Integer> {
       Thread.ofPlatform().daemon().name("parent-watcher").start(NodeCommand::exitAtEndOfInput);
     }
     throw node.getFailure().join();
+  }
+
+  /** A learner and the agent are not among the file's nodes. */
+  private ClusterConfig addOwnNode(ClusterDirectory cluster, ClusterConfig config)
+      throws IOException {
+    return config.nodes().stream().anyMatch(node -> node.getName().equals(name))
+        ? config
+        : config.withNodes(
+            Stream.concat(
+                    config.nodes().stream(),
+                    Stream.of(cluster.addAuxiliaryNodes(config).getNode(name)))
+                .toList());
   }
 
   private static void exitAtEndOfInput() {

@@ -13,22 +13,28 @@ import java.util.Map;
  * @param idSnapshot no create or import may follow this snapshot
  * @param importSnapshot no import or baseline may follow this snapshot
  * @param snapshotsByShard no commit of the shard with that name may follow its snapshot
+ * @param keepsFederation whether the definition was found to have the previous one's federation, so
+ *     that the live mirrors stay fresh
  */
 public record DefinitionPrecondition(
-    long idSnapshot, long importSnapshot, Map<String, Long> snapshotsByShard) {
+    long idSnapshot,
+    long importSnapshot,
+    Map<String, Long> snapshotsByShard,
+    boolean keepsFederation) {
   public static final DefinitionPrecondition NONE =
-      new DefinitionPrecondition(Long.MAX_VALUE, Long.MAX_VALUE, Map.of());
+      new DefinitionPrecondition(Long.MAX_VALUE, Long.MAX_VALUE, Map.of(), false);
 
   public static DefinitionPrecondition forIds(long snapshot) {
-    return new DefinitionPrecondition(snapshot, Long.MAX_VALUE, Map.of());
+    return new DefinitionPrecondition(snapshot, Long.MAX_VALUE, Map.of(), false);
   }
 
   public static DefinitionPrecondition forImports(long snapshot) {
-    return new DefinitionPrecondition(Long.MAX_VALUE, snapshot, Map.of());
+    return new DefinitionPrecondition(Long.MAX_VALUE, snapshot, Map.of(), false);
   }
 
   public static DefinitionPrecondition forShard(String shardName, long snapshot) {
-    return new DefinitionPrecondition(Long.MAX_VALUE, Long.MAX_VALUE, Map.of(shardName, snapshot));
+    return new DefinitionPrecondition(
+        Long.MAX_VALUE, Long.MAX_VALUE, Map.of(shardName, snapshot), false);
   }
 
   /** Returns the precondition that holds if both do. */
@@ -38,7 +44,12 @@ public record DefinitionPrecondition(
     return new DefinitionPrecondition(
         Math.min(idSnapshot, other.idSnapshot),
         Math.min(importSnapshot, other.importSnapshot),
-        merged);
+        merged,
+        keepsFederation || other.keepsFederation);
+  }
+
+  public DefinitionPrecondition withKeptFederation() {
+    return new DefinitionPrecondition(idSnapshot, importSnapshot, snapshotsByShard, true);
   }
 
   /** {@code lastBulkChange} is at least the number of the last import or baseline. */
@@ -54,10 +65,14 @@ public record DefinitionPrecondition(
     output.writeVarLong(idSnapshot);
     output.writeVarLong(importSnapshot);
     Codecs.writeMap(output, snapshotsByShard, ByteWriter::writeVarLong);
+    output.writeBoolean(keepsFederation);
   }
 
   public static DefinitionPrecondition read(ByteReader input) {
     return new DefinitionPrecondition(
-        input.readVarLong(), input.readVarLong(), Codecs.readMap(input, ByteReader::readVarLong));
+        input.readVarLong(),
+        input.readVarLong(),
+        Codecs.readMap(input, ByteReader::readVarLong),
+        input.readBoolean());
   }
 }

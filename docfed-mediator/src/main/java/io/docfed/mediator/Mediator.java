@@ -24,9 +24,6 @@ import io.docfed.source.client.VersionFloor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
 /** The query and amendment services over a commit log and sources, without any client protocol. */
@@ -42,7 +39,6 @@ public final class Mediator implements AutoCloseable {
   private final QueryService engine;
 
   private final AmendmentCoordinator amendments;
-  private final ReadWriteLock importLock = new ReentrantReadWriteLock();
 
   /** The two sides of the connection to the sources, and the views that answer instead of them. */
   public record Sources(SourceClient reader, ShardWriter writer, ViewAccess views) {}
@@ -126,30 +122,6 @@ public final class Mediator implements AutoCloseable {
   public AmendmentService createDryRunAmendments() {
     return AmendmentCoordinator.createDryRun(
         federation, liveSources.guardClient(reader), commitLog, sources.views()::predictLocation);
-  }
-
-  /**
-   * Returns the lock that a caller holds from before {@link #createImporter} until the import's
-   * end.
-   */
-  public Lock getImportLock() {
-    return importLock.readLock();
-  }
-
-  /**
-   * Runs a change of the replicas, and returns true, unless an import runs. That has staged its
-   * documents on the earlier replicas, so its log client must stay on their version.
-   */
-  public boolean tryRunBetweenImports(Runnable change) {
-    if (!importLock.writeLock().tryLock()) {
-      return false;
-    }
-    try {
-      change.run();
-      return true;
-    } finally {
-      importLock.writeLock().unlock();
-    }
   }
 
   /** Returns an importer for one import. */

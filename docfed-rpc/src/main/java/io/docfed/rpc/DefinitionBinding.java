@@ -14,6 +14,7 @@ public final class DefinitionBinding {
   private final long oldestSnapshot;
   private volatile long version;
   private volatile long reportedVersion;
+  private volatile boolean mayAdvance;
 
   /**
    * Creates a binding.
@@ -42,6 +43,15 @@ public final class DefinitionBinding {
   /** Adopts a later version, which changes nothing that the clients' owner uses. */
   public void advanceTo(long laterVersion) {
     version = laterVersion;
+  }
+
+  /** While set, a client that reads the head of a later version waits for the owner's decision. */
+  public void setMayAdvance(boolean isPossible) {
+    mayAdvance = isPossible;
+  }
+
+  public boolean mayAdvance() {
+    return mayAdvance;
   }
 
   /** Returns whether the clients may see the commits that {@code activeVersion} governs. */

@@ -23,8 +23,7 @@ public final class Peer implements AutoCloseable {
   /** A tunnel or a shaper often limits each connection to less than the link. */
   private static final int FILE_COPY_LINK_COUNT = 4;
 
-  private static final Duration CLOSE_DELAY = Duration.ofMinutes(10);
-  private static final Duration COLD_DURATION = Duration.ofSeconds(20);
+  private static final Duration CLOSE_DELAY = Duration.ofHours(12);
 
   private final Transport transport;
   private final Topology.Node node;
@@ -32,7 +31,6 @@ public final class Peer implements AutoCloseable {
   private final Link bulk;
   private final List<Link> fileCopies;
   private final AtomicInteger fileCopyCallCount = new AtomicInteger();
-  private volatile Deadline coldExpiry = Deadline.afterMillis(0);
 
   Peer(Transport transport, Topology.Node node, Outbox interactiveOutbox, Outbox bulkOutbox) {
     this.transport = transport;
@@ -43,17 +41,6 @@ public final class Peer implements AutoCloseable {
         Stream.generate(() -> new Link(transport, node, TrafficClass.FILE_COPY, bulkOutbox))
             .limit(FILE_COPY_LINK_COUNT)
             .toList();
-  }
-
-  /**
-   * Records that the node has just joined, so that replica groups warm it before they rely on it.
-   */
-  public void markCold() {
-    coldExpiry = Deadline.after(COLD_DURATION);
-  }
-
-  public boolean isCold() {
-    return !coldExpiry.isExpired();
   }
 
   public Topology.Node getNode() {

@@ -17,6 +17,7 @@ import io.docfed.mediator.query.EarlyReadPolicy;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.memory.MemoryPool;
+import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
@@ -41,7 +42,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,14 +62,13 @@ public final class MediatorNode implements AutoCloseable {
   /** Covers the amendments that other mediators have forwarded, which are not requests here. */
   private static final Duration MIN_RETIREMENT_TIME = Duration.ofSeconds(10);
 
-  /**
-   * {@code adopter} takes a version that only moves replicas, or returns false if it cannot now.
-   */
+  /** {@code adopter} takes a version that only moves replicas. */
   private record OpenRuntime(
       NodeDefinition definition,
       MediatorViews views,
       Closer resources,
-      Predicate<NodeDefinition> adopter) {}
+      DefinitionBinding binding,
+      Consumer<NodeDefinition> adopter) {}
 
   private record RetiredRuntime(Closer resources, long retirementNanos) {}
 
@@ -150,14 +149,23 @@ public final class MediatorNode implements AutoCloseable {
 
   private boolean switchTo(NodeDefinition definition) throws IOException {
     OpenRuntime previous = current;
-    if (previous != null && tryAdvance(previous, definition)) {
+    if (previous != null && canAdvance(previous, definition)) {
+      previous.adopter().accept(definition);
       current =
-          new OpenRuntime(definition, previous.views(), previous.resources(), previous.adopter());
+          new OpenRuntime(
+              definition,
+              previous.views(),
+              previous.resources(),
+              previous.binding(),
+              previous.adopter());
       LOG.info(
           "Node {} has adopted the replicas of version {}",
           bootstrap.nodeName(),
           definition.getVersion());
     } else if (previous == null || previous.definition().getVersion() != definition.getVersion()) {
+      if (previous != null) {
+        previous.binding().setMayAdvance(false);
+      }
       Closer resources = Closer.create();
       try {
         current = openRuntime(definition, previous == null ? null : previous.views(), resources);
@@ -180,12 +188,11 @@ public final class MediatorNode implements AutoCloseable {
   }
 
   /** Keeps the connections, plans and caches. Amendments are routed by the list of mediators. */
-  private boolean tryAdvance(OpenRuntime runtime, NodeDefinition next) {
+  private boolean canAdvance(OpenRuntime runtime, NodeDefinition next) {
     return next.canAdvanceFrom(runtime.definition().getVersion())
         && getTopology(next)
             .getNodes(Topology.Role.MEDIATOR)
-            .equals(getTopology(runtime.definition()).getNodes(Topology.Role.MEDIATOR))
-        && runtime.adopter().test(next);
+            .equals(getTopology(runtime.definition()).getNodes(Topology.Role.MEDIATOR));
   }
 
   private boolean isUnused(RetiredRuntime runtime) {
@@ -260,19 +267,19 @@ public final class MediatorNode implements AutoCloseable {
     if (previousViews != null) {
       Deadline.after(VIEW_TIMEOUT).pollUntil(views::isReady);
     }
+    transport.getBinding().setMayAdvance(true);
     publisher.accept(definition);
     return new OpenRuntime(
         definition,
         views,
         resources,
-        later ->
-            mediator.tryRunBetweenImports(
-                () -> {
-                  sources.adoptTopology(later.topology());
-                  transport.getBinding().advanceTo(later.getVersion());
-                  views.adoptTopology(later.topology(), transport);
-                  publisher.accept(later);
-                }));
+        transport.getBinding(),
+        later -> {
+          sources.adoptTopology(later.topology());
+          transport.getBinding().advanceTo(later.getVersion());
+          views.adoptTopology(later.topology(), transport);
+          publisher.accept(later);
+        });
   }
 
   /**

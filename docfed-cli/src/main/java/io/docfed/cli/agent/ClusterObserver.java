@@ -11,12 +11,14 @@ import io.docfed.cli.node.AgentCalls;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.client.LogMembers;
 import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.definition.DefinitionLog;
 import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.placement.AgentReport;
 import io.docfed.definition.placement.ClusterState;
 import io.docfed.definition.placement.Host;
+import io.docfed.definition.placement.NodeGroup;
 import io.docfed.definition.placement.NodeHealth;
 import io.docfed.definition.placement.NodeHealth.Condition;
 import io.docfed.definition.placement.PlacementState;
@@ -33,6 +35,7 @@ import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.view.node.ViewHostStatus;
 import io.docfed.view.node.ViewStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,12 +59,17 @@ public final class ClusterObserver implements AutoCloseable {
   /** A longer time between two rounds is this process's pause, and no evidence about others. */
   private static final long MAX_ROUND_MILLIS = 5000;
 
-  private record Probe(Condition condition, String detail) {}
+  private record Probe(Condition condition, String detail, boolean hasLongImport) {
+    Probe(Condition condition, String detail) {
+      this(condition, detail, false);
+    }
+  }
 
   private final ClusterConfig config;
   private final Transport transport;
   private final DefinitionLog definitions;
   private final LocalLayout layout;
+  private final LogMembers logMembers;
   private final Map<Topology.Node, Peer> peers = new ConcurrentHashMap<>();
   private final Stopwatch roundStopwatch = Stopwatch.createUnstarted();
   private Map<String, NodeHealth> healthByNode = Map.of();
@@ -76,6 +84,7 @@ public final class ClusterObserver implements AutoCloseable {
     this.transport = transport;
     this.definitions = definitions;
     layout = LocalLayout.keepNodes(config);
+    logMembers = LogMembers.connect(config.getTopology(), transport);
   }
 
   public PortAssigner getPorts() {
@@ -87,13 +96,18 @@ public final class ClusterObserver implements AutoCloseable {
     return requireNonNull(active);
   }
 
+  public LogMembers getLogMembers() {
+    return logMembers;
+  }
+
   public Peer getAgent(String host) {
     return getPeer(layout.createAgentNode(host).node());
   }
 
   /** {@code placement} was read before this call. Fails as the commit log does. */
   public ClusterState observe(PlacementState placement) {
-    Snapshot baseline = readBaseline();
+    List<Topology.Node> logNodes = logMembers.readMembers(Deadline.after(LOG_TIMEOUT)).nodes();
+    Snapshot baseline = readBaseline(new Topology(logNodes));
     NodeDefinition definition = getDefinition();
     long elapsedMillis = Math.min(MAX_ROUND_MILLIS, roundStopwatch.elapsed().toMillis());
     roundStopwatch.reset().start();
@@ -115,18 +129,29 @@ public final class ClusterObserver implements AutoCloseable {
                           "",
                           elapsedMillis));
             });
-    List<Topology.Node> members = definition.topology().nodes();
+    List<Topology.Node> members = new ArrayList<>(logNodes);
+    members.addAll(
+        definition.topology().nodes().stream()
+            .filter(node -> node.role() != Topology.Role.COMMIT_LOG)
+            .toList());
     List<Topology.Node> probed =
         Stream.concat(members.stream(), placement.listLearners().stream()).distinct().toList();
     Map<String, NodeHealth> nodes = new HashMap<>();
-    callInParallel(probed, node -> probeNode(node, definition.federation(), baseline))
-        .forEach(
-            (node, probe) ->
-                nodes.put(
-                    node.name(),
-                    healthByNode
-                        .getOrDefault(node.name(), NodeHealth.UNKNOWN)
-                        .recordProbe(probe.condition(), probe.detail(), elapsedMillis)));
+    Map<Topology.Node, Probe> probes =
+        new HashMap<>(
+            callInParallel(probed, node -> probeNode(node, definition.federation(), baseline)));
+    for (Topology.Node learner : placement.listLearners()) {
+      if (!members.contains(learner)) {
+        probes.put(learner, classifyLearner(learner, probes));
+      }
+    }
+    probes.forEach(
+        (node, probe) ->
+            nodes.put(
+                node.name(),
+                healthByNode
+                    .getOrDefault(node.name(), NodeHealth.UNKNOWN)
+                    .recordProbe(probe.condition(), probe.detail(), elapsedMillis)));
     healthByHost = hosts;
     healthByNode = nodes;
     for (Topology.Node node : List.copyOf(peers.keySet())) {
@@ -145,15 +170,30 @@ public final class ClusterObserver implements AutoCloseable {
         placement, definition.getVersion(), members, copyableSources, nodes, hosts, reports);
   }
 
+  private static Probe classifyLearner(Topology.Node learner, Map<Topology.Node, Probe> probes) {
+    Probe own = requireNonNull(probes.get(learner));
+    if (learner.role() == Topology.Role.COMMIT_LOG && own.condition() == Condition.CATCHING_UP) {
+      // The log's own change of members copies the data, and waits until the node has caught up.
+      return new Probe(Condition.CURRENT, own.detail());
+    }
+    // The import may have begun before the learner, and could then not commit after the promotion.
+    boolean awaitsImport =
+        Maps.filterKeys(probes, NodeGroup.of(learner)::contains).values().stream()
+            .anyMatch(Probe::hasLongImport);
+    return awaitsImport && own.condition() == Condition.CURRENT
+        ? new Probe(Condition.CATCHING_UP, "it waits for the end of an import")
+        : own;
+  }
+
   /** Returns a head that follows the active definition, and is old enough to have been applied. */
-  private Snapshot readBaseline() {
+  private Snapshot readBaseline(Topology logTopology) {
     Deadline deadline = Deadline.after(LOG_TIMEOUT);
     if (active == null
         || active.getVersion()
             != definitions.getCommitLog().readHead(deadline).definitionVersion()) {
       NodeDefinition next = config.readActiveDefinition(definitions, deadline);
       closeShardLog();
-      shardLog = CommitLogs.connectAsFollower(next.federation(), next.topology(), transport);
+      shardLog = CommitLogs.connectAsFollower(next.federation(), logTopology, transport);
       previousHead = null;
       active = next;
     }
@@ -207,7 +247,7 @@ public final class ClusterObserver implements AutoCloseable {
   private static Probe classifySource(SourceNodeStatus status, long lastCommit) {
     if (status.state() == SourceNodeStatus.State.READY) {
       return status.appliedCommit() >= lastCommit
-          ? new Probe(Condition.CURRENT, status.reason())
+          ? new Probe(Condition.CURRENT, status.reason(), status.hasLongImport())
           : new Probe(
               Condition.CATCHING_UP,
               "it has commit " + status.appliedCommit() + " of " + lastCommit);
@@ -260,6 +300,7 @@ public final class ClusterObserver implements AutoCloseable {
   @Override
   public void close() {
     closeShardLog();
+    logMembers.close();
     peers.values().forEach(Peer::close);
   }
 }

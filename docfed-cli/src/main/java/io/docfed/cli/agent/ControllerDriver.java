@@ -1,5 +1,7 @@
 package io.docfed.cli.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.docfed.definition.ClusterDefinition;
@@ -15,6 +17,7 @@ import io.docfed.definition.placement.PlacementController;
 import io.docfed.definition.placement.PlacementLog;
 import io.docfed.definition.placement.PlacementState;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import java.time.Duration;
@@ -24,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +39,7 @@ final class ControllerDriver {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerDriver.class);
   private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LOG_CHANGE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PROMOTION_TIMEOUT = Duration.ofSeconds(8);
 
   /** A controller that has finished no round for this long lets another agent take over. */
@@ -105,6 +110,7 @@ final class ControllerDriver {
     if (isChanged) {
       logMoves(placement, decision.placement());
     }
+    changeLogMembers(cluster);
     PlacementController.Promotion promotion = decision.promotion();
     return (promotion != null && tryPromote(promotion)) || isChanged;
   }
@@ -141,6 +147,27 @@ final class ControllerDriver {
     takeoverTime = Deadline.after(TAKEOVER_TIMEOUT.multipliedBy(backoffFactor));
   }
 
+  /** The leader goes on with the change after this call has timed out. */
+  private void changeLogMembers(ClusterState cluster) {
+    for (Move move : cluster.placement().moves()) {
+      if (move.promotionVersion() == Move.LOG_PROMOTION
+          && cluster.nodes().contains(move.replaced())
+          && !cluster.nodes().contains(move.learner())) {
+        List<Topology.Node> target =
+            cluster.listMembers(move.getGroup()).stream()
+                .map(
+                    member ->
+                        member.equals(move.replaced()) ? requireNonNull(move.learner()) : member)
+                .toList();
+        try {
+          observer.getLogMembers().changeMembers(target, Deadline.after(LOG_CHANGE_TIMEOUT));
+        } catch (DocfedException e) {
+          problems = Stream.concat(problems.stream(), Stream.of(e.getMessage())).toList();
+        }
+      }
+    }
+  }
+
   /** Yields to an operator's change, which a new version would abort. */
   private boolean tryPromote(PlacementController.Promotion promotion) throws InterruptedException {
     NodeDefinition active = observer.getDefinition();
@@ -153,7 +180,8 @@ final class ControllerDriver {
     ChangeStateMachine.Finish finish =
         new ChangeCoordinator(
                 definitions,
-                new NodeDefinition(proposed, active.federation(), new Topology(promotion.nodes())),
+                new NodeDefinition(
+                    proposed, active.federation(), new Topology(promotion.nodes()), true),
                 Lists.transform(promotion.voterNames(), Quorum::ofVoter),
                 Map.of(),
                 transport)

@@ -15,6 +15,7 @@ import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.DefinitionLog;
 import io.docfed.definition.StoredJson;
 import io.docfed.definition.placement.AgentReport;
+import io.docfed.definition.placement.Move;
 import io.docfed.definition.placement.PlacementLog;
 import io.docfed.definition.placement.PlacementState;
 import io.docfed.model.Deadline;
@@ -62,6 +63,7 @@ public final class HostAgent {
   private volatile @Nullable TimedReport lastReport;
   private List<Object> loadedState = List.of();
   private @Nullable ClusterDefinition followedVersion;
+  private @Nullable PlacementState followedPlacement;
 
   private HostAgent(ClusterDirectory directory, String hostName) throws IOException {
     this.directory = directory;
@@ -160,6 +162,14 @@ public final class HostAgent {
     PlacementState placement =
         new PlacementLog(definitions.getCommitLog())
             .readOrInitialize(() -> HostsFile.createPlacement(directory, config), deadline);
+    // The members change only during a move, which is in the placement until they have.
+    if (!placement.equals(followedPlacement)
+        || placement.moves().stream()
+            .anyMatch(move -> move.promotionVersion() == Move.LOG_PROMOTION)) {
+      PlacementFile.updateLogMembers(
+          directory.path(), placement, config.getTopology(), connection.getTransport(), deadline);
+      followedPlacement = placement;
+    }
     long activeVersion = definitions.getCommitLog().readHead(deadline).definitionVersion();
     List<ClusterDefinition> versions = new ArrayList<>();
     Stream.ofNullable(followedVersion).forEach(versions::add);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -42,7 +43,7 @@ final class NodeSupervisor {
   private static final Duration KILL_TIMEOUT = Duration.ofMinutes(2);
 
   /** A retired node stops answering by itself, once the requests of its version have ended. */
-  private static final Duration RETIREMENT_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration RETIREMENT_TIMEOUT = Duration.ofHours(12);
 
   private static final Duration SIZE_LIFETIME = Duration.ofSeconds(5);
 
@@ -121,6 +122,9 @@ final class NodeSupervisor {
         Release.FEATURE_LEVEL,
         directory.path().toFile().getUsableSpace(),
         localNodes,
+        List.of(
+            Objects.requireNonNullElse(
+                directory.path().resolve("nodes").toFile().list(), new String[0])),
         deletedNames,
         problems);
   }
@@ -153,6 +157,7 @@ final class NodeSupervisor {
       Optional<ProcessHandle> process = processes.findAnyProcess(node.name());
       if (process.isPresent()) {
         if (node.role() == Topology.Role.MEDIATOR
+            || node.role() == Topology.Role.COMMIT_LOG
             || retirementEnds
                 .computeIfAbsent(node.name(), _ -> Deadline.after(RETIREMENT_TIMEOUT))
                 .isExpired()

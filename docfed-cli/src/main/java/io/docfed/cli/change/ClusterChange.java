@@ -145,7 +145,11 @@ public final class ClusterChange implements AutoCloseable {
       ChangeCoordinator coordinator =
           new ChangeCoordinator(
               definitions,
-              new NodeDefinition(plan.proposed(), proposed, desired.getTopology()),
+              new NodeDefinition(
+                  plan.proposed(),
+                  proposed,
+                  desired.getTopology(),
+                  plan.proposed().changesOnlyReplicasOf(active)),
               plan.quorums(),
               Map.of(
                   "the check of the ids", () -> ranges.vote(Deadline.after(TIMEOUT)),

@@ -1,7 +1,9 @@
 package io.docfed.cli.cluster;
 
 import io.docfed.cli.io.CommandException;
+import io.docfed.cli.node.PlacementFile;
 import io.docfed.definition.plan.DefinitionPlan;
+import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -43,6 +45,12 @@ final class ApplyCommand implements Callable<Integer> {
       throw new CommandException("pass --config or --to-version, not both");
     }
     ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
+    directory.tryRefreshPlacement();
+    if (PlacementFile.read(directory.path()).learners().stream()
+        .anyMatch(node -> node.role() == Topology.Role.COMMIT_LOG)) {
+      throw new CommandException(
+          "a member of the commit log is being replaced; `docfed cluster hosts` shows when that has ended");
+    }
     boolean changesLog = new LogMemberChange(directory).applyClusterFile(isDryRun);
     LocalLayout layout = LocalLayout.keepNodes(directory.loadWrittenConfig());
     Path file = Objects.requireNonNullElse(federationFile, directory.getFederationFile());

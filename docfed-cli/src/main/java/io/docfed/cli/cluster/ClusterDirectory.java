@@ -238,7 +238,12 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
     ClusterConfig config = ClusterConfig.loadWithoutFederation(getClusterFile());
     try (Transport transport = new Transport(config.readCredentials(), 1);
         CommitLog log = CommitLogs.connectWithoutFederation(config.getTopology(), transport)) {
-      PlacementFile.refresh(path, new DefinitionLog(log), Deadline.after(REFRESH_TIMEOUT));
+      PlacementFile.refresh(
+          path,
+          new DefinitionLog(log),
+          config.getTopology(),
+          transport,
+          Deadline.after(REFRESH_TIMEOUT));
     } catch (DocfedException _) {
       // The last known placement is the best that remains.
     }

@@ -114,8 +114,7 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
     ClusterConfig config = cluster.getConfig();
     Transport transport = cluster.getConnection().getTransport();
     Progress progress = new Progress("Importing");
-    try (RemoteSources sources =
-            new RemoteSources(config.federation(), config.getTopology(), transport);
+    try (RemoteSources sources = cluster.getConnection().connectToSources();
         CommitLog log = CommitLogs.connect(config.federation(), config.getTopology(), transport)) {
       long earlierNumber = marker == null ? 0 : marker.resolveImport(log, inputDescription);
       if (earlierNumber > 0) {

@@ -212,8 +212,12 @@ public record ClusterConfig(
       }
     }
     all.add(agent);
+    return withNodes(all);
+  }
+
+  public ClusterConfig withNodes(List<NodeConfig> newNodes) {
     return new ClusterConfig(
-        files, all, secretFile, adminTokenHash, tls, mediatorSettings, baseDirectory);
+        files, newNodes, secretFile, adminTokenHash, tls, mediatorSettings, baseDirectory);
   }
 
   /** Returns the federation with the ranges that an operator added only to the cluster file. */

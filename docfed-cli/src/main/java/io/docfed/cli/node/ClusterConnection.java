@@ -12,6 +12,7 @@ import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.StatusReason.Code;
 import io.docfed.view.node.ViewHostStatus;
@@ -49,35 +50,54 @@ public final class ClusterConnection implements AutoCloseable {
   private final ClusterConfig config;
   private final Transport rootTransport;
   private final Transport transport;
+  private final @Nullable ReplicaFollower follower;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, MediatorClient> mediators = new HashMap<>();
 
   public ClusterConnection(ClusterConfig config) throws IOException {
-    this(config, DefinitionBinding.UNBOUND_VERSION);
+    this(config, null);
   }
 
   /**
    * Returns a new connection whose configuration has the active definition. Its calls fail with a
-   * DefinitionChangedException once a later one is active.
+   * DefinitionChangedException once a later one is active that does more than move replicas.
    */
   public ClusterConnection connectToActiveDefinition() throws IOException {
     try (CommitLog log = CommitLogs.connectWithoutFederation(config.getTopology(), rootTransport)) {
       NodeDefinition active =
           config.readActiveDefinition(new DefinitionLog(log), Deadline.createUnlimited());
-      return new ClusterConnection(config.withDefinition(active), active.getVersion());
+      return new ClusterConnection(config.withDefinition(active), active);
     }
   }
 
-  private ClusterConnection(ClusterConfig config, long definitionVersion) throws IOException {
+  private ClusterConnection(ClusterConfig config, @Nullable NodeDefinition definition)
+      throws IOException {
     this.config = config;
     rootTransport =
         new Transport(
             config.readCredentials(),
             Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors()));
-    transport = rootTransport.bindTo(DefinitionBinding.of(definitionVersion));
+    follower =
+        definition == null
+            ? null
+            : new ReplicaFollower(definition, config.getLocalSettings(), rootTransport);
+    transport =
+        rootTransport.bindTo(
+            follower == null
+                ? DefinitionBinding.of(DefinitionBinding.UNBOUND_VERSION)
+                : follower.getBinding());
     for (NodeConfig mediator : config.getNodes(Topology.Role.MEDIATOR)) {
       mediators.put(mediator.getName(), config.createClient(mediator, ""));
     }
+  }
+
+  /** Returns a client of the sources that follows their moves. The caller closes it. */
+  public RemoteSources connectToSources() {
+    RemoteSources sources = new RemoteSources(config.federation(), config.getTopology(), transport);
+    if (follower != null) {
+      follower.addListener(sources::adoptTopology);
+    }
+    return sources;
   }
 
   public ClusterConfig getConfig() {
@@ -144,6 +164,9 @@ public final class ClusterConnection implements AutoCloseable {
 
   @Override
   public void close() {
+    if (follower != null) {
+      follower.close();
+    }
     mediators.values().forEach(MediatorClient::close);
     rootTransport.close();
   }

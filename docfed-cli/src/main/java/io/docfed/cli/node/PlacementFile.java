@@ -1,15 +1,21 @@
 package io.docfed.cli.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
+import io.docfed.commitlog.client.LogMembers;
+import io.docfed.commitlog.protocol.Membership;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.DefinitionLog;
 import io.docfed.definition.StoredJson;
+import io.docfed.definition.placement.Move;
 import io.docfed.definition.placement.PlacementLog;
 import io.docfed.definition.placement.PlacementState;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.ConfigException;
 import io.docfed.rpc.Topology;
+import io.docfed.rpc.Transport;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,7 +71,7 @@ public record PlacementFile(
       }
     }
     List<Topology.Node> active = versions.getLast().nodes();
-    added.retainAll(active);
+    added.removeIf(node -> node.role() != Topology.Role.COMMIT_LOG && !active.contains(node));
     removed.removeAll(active);
     PlacementFile next =
         new PlacementFile(
@@ -77,11 +83,53 @@ public record PlacementFile(
     }
   }
 
+  /** Records which of the commit-log nodes that the controller has ever moved are members now. */
+  public static void updateLogMembers(
+      Path directory,
+      PlacementState placement,
+      Topology topology,
+      Transport transport,
+      Deadline deadline)
+      throws IOException {
+    if (placement.logMoves().isEmpty()) {
+      return;
+    }
+    Membership membership;
+    try (LogMembers members = LogMembers.connect(topology, transport)) {
+      membership = members.readMembers(deadline).membership();
+    }
+    if (membership.isChanging()) {
+      return;
+    }
+    PlacementFile previous = read(directory);
+    Set<Topology.Node> added = new LinkedHashSet<>(previous.added);
+    Set<Topology.Node> removed = new LinkedHashSet<>(previous.removed);
+    for (Move move : placement.logMoves()) {
+      added.add(requireNonNull(move.learner()));
+      removed.add(requireNonNull(move.replaced()));
+    }
+    added.removeIf(
+        node ->
+            node.role() == Topology.Role.COMMIT_LOG && !membership.voters().contains(node.name()));
+    removed.removeIf(node -> membership.voters().contains(node.name()));
+    PlacementFile next =
+        new PlacementFile(List.copyOf(added), List.copyOf(removed), previous.learners);
+    if (!next.equals(previous)) {
+      next.write(directory);
+    }
+  }
+
   /** Like {@link #update}, from the first version. Does nothing in a cluster without agents. */
-  public static void refresh(Path directory, DefinitionLog definitions, Deadline deadline)
+  public static void refresh(
+      Path directory,
+      DefinitionLog definitions,
+      Topology topology,
+      Transport transport,
+      Deadline deadline)
       throws IOException {
     PlacementState placement = new PlacementLog(definitions.getCommitLog()).findState(deadline);
     if (placement != null) {
+      updateLogMembers(directory, placement, topology, transport, deadline);
       long version = definitions.getCommitLog().readHead(deadline).definitionVersion();
       update(
           directory,

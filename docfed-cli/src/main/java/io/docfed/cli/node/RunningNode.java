@@ -11,17 +11,14 @@ import io.docfed.commitlog.raft.CommitLogSupervisor;
 import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.host.DefinitionHost;
 import io.docfed.rpc.Credentials;
-import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.server.MediatorNode;
 import io.docfed.server.MediatorSettings;
 import io.docfed.source.node.definition.SourceHost;
 import io.docfed.source.node.migration.SourceRecords;
-import io.docfed.source.retention.LogRetention;
 import io.docfed.view.build.BuildSettings;
 import io.docfed.view.node.ViewNode;
-import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -123,8 +120,7 @@ public final class RunningNode implements AutoCloseable {
             SourceHost.start(
                 bootstrap,
                 path,
-                (definition, transport, routes) ->
-                    startCapture(definition, node, transport, routes, path));
+                (definition, transport) -> startCapture(definition, node, transport, path));
         yield new Service(source, source::isReady, source.getFailure());
       }
       case VIEW -> {
@@ -139,20 +135,11 @@ public final class RunningNode implements AutoCloseable {
     };
   }
 
-  private static Closeable startCapture(
-      NodeDefinition definition, NodeConfig node, Transport transport, Routes routes, Path path) {
+  private static Optional<CaptureNode> startCapture(
+      NodeDefinition definition, NodeConfig node, Transport transport, Path path) {
     Topology topology = definition.topology();
-    Optional<CaptureNode> capture =
-        CaptureNode.startIfNeeded(
-            definition.federation(), topology, topology.getNode(node.getName()), transport, path);
-    capture.ifPresent(started -> started.addRoutes(routes));
-    Closeable retention =
-        LogRetention.startIfNeeded(
-            definition.federation(), topology, topology.getNode(node.getName()), transport);
-    return () -> {
-      retention.close();
-      capture.ifPresent(CaptureNode::close);
-    };
+    return CaptureNode.startIfNeeded(
+        definition.federation(), topology, topology.getNode(node.getName()), transport, path);
   }
 
   private static MediatorSettings createMediatorSettings(ClusterConfig config, NodeConfig node) {

@@ -170,7 +170,12 @@ final class PlacementSession implements AutoCloseable {
   }
 
   void refreshPlacementFile() throws IOException {
-    PlacementFile.refresh(directory.path(), definitions, Deadline.after(LOG_TIMEOUT));
+    PlacementFile.refresh(
+        directory.path(),
+        definitions,
+        getConfig().getTopology(),
+        connection.getTransport(),
+        Deadline.after(LOG_TIMEOUT));
   }
 
   @Override

@@ -31,6 +31,16 @@ class AppliedCommitWaitTest {
 
   private static SourceNodeStatus createStatus(String reason, long appliedCommit) {
     return new SourceNodeStatus(
-        State.RECOVERING, reason, StatusReason.Code.CATCHING_UP, appliedCommit, 0, 0, 0, 0, 0, 0);
+        State.RECOVERING,
+        reason,
+        StatusReason.Code.CATCHING_UP,
+        appliedCommit,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        false);
   }
 }

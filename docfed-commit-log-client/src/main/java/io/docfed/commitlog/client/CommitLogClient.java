@@ -55,6 +55,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations of {@link CommitLog}, composed from commands, queries and head reads. */
 final class CommitLogClient implements CommitLog {
+  private static final Duration ADVANCE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration UPLOAD_RETRY_TIMEOUT = Duration.ofMinutes(2);
 
   /** How often a caller that waits for another's read of the metadata checks its deadline. */
@@ -80,6 +81,9 @@ final class CommitLogClient implements CommitLog {
   @Override
   public LogHead readHead(Deadline deadline) {
     LogHead head = connection.readHead(deadline);
+    while (awaitAdvance(head.definitionVersion(), deadline)) {
+      head = connection.readHead(deadline);
+    }
     tracker.getBinding().checkCovers(head.definitionVersion());
     if (tracksMetadata) {
       var _ = readMetadata(head, deadline);
@@ -185,10 +189,25 @@ final class CommitLogClient implements CommitLog {
         page.headNumber());
   }
 
+  /**
+   * Returns whether the binding lacked the version, and its owner has now adopted that in place.
+   */
+  private boolean awaitAdvance(long activeVersion, Deadline deadline) {
+    DefinitionBinding binding = tracker.getBinding();
+    if (binding.covers(activeVersion) || !binding.mayAdvance()) {
+      return false;
+    }
+    binding.reportChange(activeVersion);
+    Deadline.after(ADVANCE_TIMEOUT)
+        .pollUntil(
+            () -> binding.covers(activeVersion) || !binding.mayAdvance() || deadline.isExpired());
+    return binding.covers(activeVersion);
+  }
+
   /** A follower whose node is unaffected by a new definition goes on within milliseconds. */
   private void awaitBinding(long activeVersion, Deadline deadline) {
     DefinitionBinding binding = tracker.getBinding();
-    if (binding.covers(activeVersion)) {
+    if (binding.covers(activeVersion) || awaitAdvance(activeVersion, deadline)) {
       return;
     }
     binding.reportChange(activeVersion);

@@ -265,7 +265,9 @@ final class Transition {
     }
     long number = appendBulkChange(change);
     state.definitionVersion = change.version();
-    new CaptureTransition(archive, state, imports, writes).invalidateFreshness(number);
+    if (!precondition.keepsFederation()) {
+      new CaptureTransition(archive, state, imports, writes).invalidateFreshness(number);
+    }
     putNumber(Table.DEFINITIONS.createKey(change.version()), number);
     return new Decision.Accepted(number);
   }

@@ -43,6 +43,7 @@ public final class ChangeCoordinator {
 
   private final DefinitionLog definitions;
   private final ClusterDefinition proposed;
+  private final boolean changesOnlyReplicas;
   private final Topology topology;
   private final Transport transport;
   private final Map<String, Supplier<Vote>> localVoters;
@@ -68,6 +69,7 @@ public final class ChangeCoordinator {
     this.proposed = proposed.definition();
     this.localVoters = localVoters;
     this.transport = transport;
+    changesOnlyReplicas = proposed.changesOnlyReplicas();
     topology = proposed.topology();
     machine =
         new ChangeStateMachine(
@@ -226,7 +228,7 @@ public final class ChangeCoordinator {
           definitions.getCommitLog(),
           proposed.version(),
           proposed.encode(),
-          precondition,
+          changesOnlyReplicas ? precondition.withKeptFederation() : precondition,
           lifetime);
     } catch (DocfedException _) {
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * @param controlling whether it runs the controller, and reaches the commit log
  * @param rolloutNumber the rollout that the agent itself has restarted for
  * @param featureLevel the highest that the agent's release supports
+ * @param directoryNames the nodes that have files here, also those that it does not run
  * @param deletedNames the deletable nodes that have neither a process nor files here
  * @param problems what it or its controller cannot do now
  */
@@ -20,6 +21,7 @@ public record AgentReport(
     int featureLevel,
     long freeBytes,
     Map<String, LocalNode> nodesByName,
+    List<String> directoryNames,
     List<String> deletedNames,
     List<String> problems) {
 
@@ -34,6 +36,7 @@ public record AgentReport(
         featureLevel,
         freeBytes,
         nodesByName,
+        directoryNames,
         deletedNames,
         Stream.concat(problems.stream(), controllerProblems.stream()).toList());
   }

@@ -50,6 +50,7 @@ public record ClusterState(
   /** Returns whether a learner can get the group's data by itself. */
   boolean isCopyable(NodeGroup group) {
     return group.role() == Topology.Role.VIEW
+        || group.role() == Topology.Role.COMMIT_LOG
         || (group.source() != null && copyableSources.contains(group.source()));
   }
 

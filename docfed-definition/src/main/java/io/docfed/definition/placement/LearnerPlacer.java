@@ -44,7 +44,7 @@ final class LearnerPlacer {
   /** Returns why the host may never hold the group's data, or null. */
   @Nullable String findAuthorityRefusal(NodeGroup group, Host host) {
     if (!host.roles().contains(group.role())) {
-      return "it lacks the role " + group.role().name().toLowerCase(Locale.ROOT);
+      return "it lacks the role " + formatRole(group.role());
     }
     String source = group.source();
     if (source == null || host.sources().contains(source)) {
@@ -166,10 +166,12 @@ final class LearnerPlacer {
                 () ->
                     new ConfigException("host " + host.name() + " has no free port for " + group));
     String prefix =
-        group.role() == Topology.Role.MEDIATOR
-            ? "mediator-"
+        group.role() == Topology.Role.MEDIATOR || group.role() == Topology.Role.COMMIT_LOG
+            ? formatRole(group.role()) + "-"
             : cluster.listMembers(group).getFirst().name().replaceFirst("\\.r\\d+$", "") + ".r";
-    List<String> names = Lists.transform(known, Topology.Node::name);
+    // A restore of the log sets the number back, and leaves the directories of later learners.
+    Set<String> names = new HashSet<>(Lists.transform(known, Topology.Node::name));
+    cluster.reportsByHost().values().forEach(report -> names.addAll(report.directoryNames()));
     while (names.contains(prefix + next.nextNodeNumber)) {
       next.nextNodeNumber++;
     }
@@ -182,6 +184,13 @@ final class LearnerPlacer {
             host.name(),
             port);
     next.moves.add(new Move(learner, replaced, reason, 0));
+    if (group.role() == Topology.Role.COMMIT_LOG) {
+      next.logMoves.add(next.moves.getLast());
+    }
+  }
+
+  private static String formatRole(Topology.Role role) {
+    return role.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   private List<Topology.Node> listLearners(Host host) {

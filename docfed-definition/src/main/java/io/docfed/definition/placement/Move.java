@@ -21,6 +21,9 @@ public record Move(
     Reason reason,
     long promotionVersion) {
 
+  /** The promotionVersion of a commit-log node, which is in no definition. */
+  public static final long LOG_PROMOTION = Long.MAX_VALUE;
+
   /** Why a move was started. */
   public enum Reason {
     REQUEST,
@@ -42,7 +45,8 @@ public record Move(
 
   /** Returns whether {@code nodes} show the result of this move. */
   public boolean isAppliedIn(List<Topology.Node> nodes) {
-    return learner != null ? nodes.contains(learner) : !nodes.contains(replaced);
+    return (learner == null || nodes.contains(learner))
+        && (replaced == null || !nodes.contains(replaced));
   }
 
   public String describe() {

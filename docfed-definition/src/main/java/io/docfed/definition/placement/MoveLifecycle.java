@@ -32,7 +32,9 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
     List<Move> moves = List.copyOf(next.moves);
     next.moves.clear();
     for (Move move : moves) {
-      if (move.promotionVersion() > cluster.version()) {
+      if (move.getGroup().role() == Topology.Role.COMMIT_LOG) {
+        advanceLogMove(move);
+      } else if (move.promotionVersion() > cluster.version()) {
         next.moves.add(move);
       } else if (move.isAppliedIn(cluster.nodes())) {
         retire(move.replaced());
@@ -43,6 +45,25 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
             move.withPromotionVersion(
                 isBatchDue && isPromotable(move) ? cluster.version() + 1 : 0));
       }
+    }
+  }
+
+  /**
+   * The log changes its members by its own protocol, which survives a learner that is deleted while
+   * it is being added, as it does any one lost disk. So only a failed learner ends a promotion.
+   */
+  private void advanceLogMove(Move move) {
+    Topology.Node learner = requireNonNull(move.learner());
+    boolean isPromoting = move.promotionVersion() != 0;
+    if (move.isAppliedIn(cluster.nodes())) {
+      retire(move.replaced());
+    } else if (!cluster.nodes().contains(learner)
+        && (isPromoting
+            ? hasFailed(learner) || !cluster.nodes().contains(move.replaced())
+            : isObsolete(move))) {
+      cancel(move);
+    } else {
+      next.moves.add(isPromotable(move) ? move.withPromotionVersion(Move.LOG_PROMOTION) : move);
     }
   }
 

@@ -72,6 +72,9 @@ public final class PlacementRequests {
   /** Adds a replica of the shard that {@code nodeName} holds. A null host is chosen here. */
   public PlacementState addReplica(String nodeName, @Nullable String hostName) {
     NodeGroup group = NodeGroup.of(getIdleNode(nodeName));
+    if (group.role() == Topology.Role.COMMIT_LOG) {
+      throw new ConfigException(describeUncopyable(group));
+    }
     if (cluster.listMembers(group).size() >= FederationLoader.MAX_REPLICAS) {
       throw new ConfigException(
           group + " has " + FederationLoader.MAX_REPLICAS + " replicas, which is the limit");
@@ -238,7 +241,8 @@ public final class PlacementRequests {
           "a node of "
               + group
               + " needs its external database, so only `docfed cluster apply` can place it";
-      case COMMIT_LOG -> "only `docfed cluster apply` changes the members of the commit log";
+      case COMMIT_LOG ->
+          "only `docfed cluster apply` changes the number of the commit log's members";
       default -> "a host with the role mediator gets one when it joins";
     };
   }

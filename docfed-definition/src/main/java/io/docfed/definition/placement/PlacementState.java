@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * metadata. It holds intentions, not progress, because each write makes every client read that map.
  *
  * @param revision grows with each write, which is a compare-and-set
+ * @param logMoves every move of a commit-log node that was ever started, for the cluster files
  * @param nextNodeNumber makes each learner's name unique
  * @param controllerHost the host whose agent runs the controller, or empty
  * @param rebalancing whether replicas move until the hosts are evenly filled
@@ -23,6 +24,7 @@ public record PlacementState(
     List<Host> hosts,
     List<Move> moves,
     List<RetiredNode> retiredNodes,
+    List<Move> logMoves,
     long nextNodeNumber,
     RepairSettings repair,
     String controllerHost,
@@ -68,6 +70,7 @@ public record PlacementState(
         hosts,
         List.of(),
         List.of(),
+        List.of(),
         FIRST_NODE_NUMBER,
         repair,
         "",
@@ -96,6 +99,7 @@ public record PlacementState(
     final List<Host> hosts;
     final List<Move> moves;
     final List<RetiredNode> retiredNodes;
+    final List<Move> logMoves;
     long nextNodeNumber;
     boolean rebalancing;
     Rollout rollout;
@@ -108,6 +112,7 @@ public record PlacementState(
       hosts = new ArrayList<>(base.hosts);
       moves = new ArrayList<>(base.moves);
       retiredNodes = new ArrayList<>(base.retiredNodes);
+      logMoves = new ArrayList<>(base.logMoves);
       nextNodeNumber = base.nextNodeNumber;
       repair = base.repair;
       controllerHost = base.controllerHost;
@@ -142,6 +147,7 @@ public record PlacementState(
           List.copyOf(hosts),
           List.copyOf(moves),
           List.copyOf(retiredNodes),
+          List.copyOf(logMoves),
           nextNodeNumber,
           repair,
           controllerHost,

@@ -10,6 +10,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.definition.placement.NodeHealth.Condition;
 import io.docfed.rpc.Topology.Node;
 import io.docfed.rpc.Topology.Role;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,7 @@ class PlacementControllerTest {
   private final Set<String> silentHosts = new HashSet<>();
   private final Set<String> restartedNames = new HashSet<>();
   private final Map<String, Integer> featureLevelsByNode = new HashMap<>();
+  private final List<String> directoryNames = new ArrayList<>();
   private long freeBytes = Long.MAX_VALUE;
   private PlacementState placement =
       PlacementState.createInitial(
@@ -63,7 +65,8 @@ class PlacementControllerTest {
             host ->
                 reports.put(
                     host.name(),
-                    new AgentReport(false, "", 1, 2, freeBytes, local, List.of(), List.of())));
+                    new AgentReport(
+                        false, "", 1, 2, freeBytes, local, directoryNames, List.of(), List.of())));
     reports.keySet().removeAll(silentHosts);
     return new ClusterState(
         placement, 1, List.copyOf(nodes), Set.of("shop", "bank"), health, Map.of(), reports);
@@ -97,6 +100,36 @@ class PlacementControllerTest {
     runRound();
     assertThat(placement.moves()).isEmpty();
     assertThat(placement.listRetiredNodes()).extracting(Node::name).containsExactly("shop.r10");
+  }
+
+  @Test
+  void learnerAvoidsTheNameOfALeftoverDirectory() {
+    directoryNames.add("shop.r10");
+    assertThat(createRequests().addReplica("shop", "c").listLearners())
+        .extracting(Node::name)
+        .containsExactly("shop.r11");
+  }
+
+  @Test
+  void deadLogMemberIsReplacedOutsideTheDefinition() {
+    Node dead = new Node("commit-log-1", Role.COMMIT_LOG, null, 0, "a", 2);
+    nodes.add(dead);
+    placement = createRequests().joinHost(createHost("spare", "east", Role.COMMIT_LOG));
+    healthByNode.put(dead.name(), DEAD);
+    runRound();
+    healthByNode.put("commit-log-10", CURRENT);
+    runRound();
+    assertThat(placement.moves())
+        .extracting(Move::promotionVersion)
+        .containsExactly(Move.LOG_PROMOTION);
+    assertThat(runRound().promotion()).isNull();
+
+    nodes.add(placement.listLearners().getFirst());
+    runRound();
+    assertThat(placement.retiredNodes()).as("during the joint membership").isEmpty();
+    nodes.remove(dead);
+    runRound();
+    assertThat(placement.listRetiredNodes()).containsExactly(dead);
   }
 
   @Test

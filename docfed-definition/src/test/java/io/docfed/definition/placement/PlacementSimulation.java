@@ -202,6 +202,7 @@ final class PlacementSimulation {
                 1,
                 Long.MAX_VALUE,
                 local,
+                List.of(),
                 deletedNamesByHost.getOrDefault(host.name(), List.of()),
                 List.of()));
       }

@@ -1,7 +1,11 @@
 package io.docfed.mediator.load;
 
+import com.google.common.base.Suppliers;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.ImportedIds;
+import io.docfed.definition.placement.NodeGroup;
+import io.docfed.definition.placement.PlacementLog;
+import io.docfed.definition.placement.PlacementState;
 import io.docfed.model.Deadline;
 import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DocfedException;
@@ -14,6 +18,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.rpc.Topology;
 import io.docfed.source.client.LoggedLoad;
 import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.ShardImport;
@@ -23,12 +28,14 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The shards' parts of one import, from the first document to the log entry. Thread-safe. */
 final class StagedImport implements AutoCloseable {
@@ -50,6 +57,7 @@ final class StagedImport implements AutoCloseable {
   private final ScheduledExecutorService renewer =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("import-lease").factory());
+  private final Supplier<Optional<PlacementState>> placement;
   private volatile boolean mayHaveCommitted;
   private volatile boolean hasLoggedIds;
 
@@ -68,6 +76,8 @@ final class StagedImport implements AutoCloseable {
     this.writer = writer;
     this.importId = importId;
     this.deadline = deadline;
+    placement =
+        Suppliers.memoize(() -> Optional.ofNullable(new PlacementLog(log).findState(deadline)));
     long intervalMillis = ShardImport.RENEWAL_INTERVAL.toMillis();
     var _ =
         renewer.scheduleWithFixedDelay(
@@ -144,9 +154,17 @@ final class StagedImport implements AutoCloseable {
   private BulkLoad beginLoad(Shard shard) {
     ShardImport part = getPart(shard);
     BulkLoad load = part.beginLoad();
-    return LoggedLoad.isNeeded(shard, part.getReplicaCount())
+    return LoggedLoad.isNeeded(shard, part.getReplicaCount()) || hasLearner(shard)
         ? new LoggedLoad(load, log, importId, shard, deadline)
         : load;
+  }
+
+  /** A learner gets no staged documents, and would copy the whole shard again after each import. */
+  private boolean hasLearner(Shard shard) {
+    NodeGroup group = new NodeGroup(Topology.Role.SOURCE, shard.source().name(), shard.number());
+    return placement.get().stream()
+        .flatMap(state -> state.listLearners().stream())
+        .anyMatch(group::contains);
   }
 
   List<Shard> listShards() {
@@ -185,6 +203,7 @@ final class StagedImport implements AutoCloseable {
    */
   long commit(long checkedSnapshot, IdRange idBounds, Predicate<DocumentId> isImported) {
     Deadline commitDeadline = Deadline.after(COMMIT_TIMEOUT);
+    checkReplicas();
 
     while (true) {
       boolean isRetry = mayHaveCommitted;
@@ -200,6 +219,7 @@ final class StagedImport implements AutoCloseable {
               // The fence has rejected this attempt, but an earlier one may have passed it.
               mayHaveCommitted = isRetry;
 
+              checkReplicas();
               repeatInvalidatedDryRuns(metadata);
               mayHaveCommitted = true;
             },
@@ -226,6 +246,18 @@ final class StagedImport implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * A definition up to the checked snapshot is seen before the commit, and a later one is a fence.
+   */
+  private void checkReplicas() {
+    parts.forEach(
+        (shard, part) -> {
+          if (manifests.getOrDefault(shard.getName(), new byte[0]).length == 0) {
+            part.checkReplicas();
+          }
+        });
   }
 
   /** Throws if a shard has lost its part, and may have given the part's values to another write. */

@@ -45,18 +45,17 @@ public final class ImportEndpoint {
   }
 
   private void importBody(Exchange exchange) throws IOException {
-    Mediator current = mediator.get();
     if (!permit.tryAcquire()) {
       throw new DocfedException(
           ErrorCode.OVERLOADED,
           MAX_IMPORT_COUNT + " imports already run on this mediator; retry later");
     }
-    current.getImportLock().lock();
     try {
       Deadline deadline = exchange.request().start(Duration.ofDays(7).toMillis()).getDeadline();
       String queryId = QueryId.format(exchange.request().getId());
       Importer.Result result =
-          current
+          mediator
+              .get()
               .createImporter(
                   deadline, progress -> LOG.debug("import query_id={}: {}", queryId, progress))
               .importJsonLines("the request body", openCheckedBody(exchange));
@@ -66,7 +65,6 @@ public final class ImportEndpoint {
               .put("document_count", result.documentCount())
               .put("snapshot", result.snapshot()));
     } finally {
-      current.getImportLock().unlock();
       permit.release();
     }
   }

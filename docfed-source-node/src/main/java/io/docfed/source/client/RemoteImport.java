@@ -1,6 +1,7 @@
 package io.docfed.source.client;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -9,6 +10,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.value.Document;
 import io.docfed.rpc.ResponseStream;
+import io.docfed.rpc.Topology;
 import io.docfed.rpc.TrafficClass;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.wire.DocumentEncoder;
@@ -26,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,7 @@ final class RemoteImport implements ShardImport {
   /** A replica that is dropped must later copy the whole shard. */
   private static final Duration MIN_GRACE_PERIOD = Duration.ofSeconds(10);
 
+  private final Supplier<ReplicaSet> currentSet;
   private final ReplicaSet replicaSet;
   private final String importId;
   private final Deadline deadline;
@@ -45,8 +49,9 @@ final class RemoteImport implements ShardImport {
   private final AtomicLong documentCount = new AtomicLong();
   private volatile byte[] manifest = {};
 
-  RemoteImport(ReplicaSet replicaSet, String importId, Deadline deadline) {
-    this.replicaSet = replicaSet;
+  RemoteImport(Supplier<ReplicaSet> currentSet, String importId, Deadline deadline) {
+    this.currentSet = currentSet;
+    replicaSet = currentSet.get();
     this.importId = importId;
     this.deadline = deadline;
     liveReplicas = new CopyOnWriteArrayList<>(replicaSet.replicas);
@@ -123,6 +128,23 @@ final class RemoteImport implements ShardImport {
     request.writeVarLong(documentCount.get());
     awaitWrite(startWrite(SourceMethods.FINISH_IMPORT, request.toByteArray()));
     return manifest;
+  }
+
+  @Override
+  public void checkReplicas() {
+    ReplicaSet current = currentSet.get();
+    List<Topology.Node> holders =
+        Lists.transform(List.copyOf(liveReplicas), replica -> replica.peer.getNode());
+    if (current.replicas.stream()
+            .filter(replica -> holders.contains(replica.peer.getNode()))
+            .count()
+        < current.getMajority()) {
+      throw new DocfedException(
+          ErrorCode.VERSION_CONFLICT,
+          "the replicas of "
+              + current.shard
+              + " were moved during the import, which has no effect: run it again");
+    }
   }
 
   @Override

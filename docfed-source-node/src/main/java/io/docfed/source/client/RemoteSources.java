@@ -71,7 +71,8 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
 
   /**
    * Sends later calls to the replicas of {@code topology}, which has the same shards. An import
-   * that has begun stays on the earlier ones, and must not commit under the later version.
+   * that has begun stays on the earlier ones: see {@link ShardImport#checkReplicas}. Call this
+   * before the binding advances.
    */
   public void adoptTopology(Topology topology) {
     replicaSets = replicaSets.stream().map(set -> set.adoptTopology(topology, transport)).toList();
@@ -237,7 +238,7 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
 
   @Override
   public ShardImport beginImport(Shard shard, String importId, Deadline deadline) {
-    return new RemoteImport(replicaSets.get(shard.index()), importId, deadline);
+    return new RemoteImport(() -> replicaSets.get(shard.index()), importId, deadline);
   }
 
   @Override

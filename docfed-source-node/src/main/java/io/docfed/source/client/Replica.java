@@ -38,9 +38,6 @@ final class Replica {
 
   Replica(Peer peer) {
     this.peer = peer;
-    if (peer.isCold()) {
-      slowStart.recordOutage();
-    }
   }
 
   /**

@@ -41,16 +41,19 @@ final class ReplicaSet extends ReplicaGroup {
       return this;
     }
     List<Peer> peers = new ArrayList<>();
+    List<Peer> addedPeers = new ArrayList<>();
     for (Topology.Node node : nodes) {
       Peer peer = known.remove(node);
       if (peer == null) {
         peer = transport.connectPaced(node);
-        peer.markCold();
+        addedPeers.add(peer);
       }
       peers.add(peer);
     }
     known.values().forEach(Peer::closeLater);
-    return new ReplicaSet(shard, peers, costEstimator);
+    ReplicaSet next = new ReplicaSet(shard, peers, costEstimator);
+    addedPeers.forEach(next::beginSlowStart);
+    return next;
   }
 
   /** Returns how many replicas must hold a write that the commit log can reproduce. */

@@ -39,6 +39,12 @@ public interface ShardImport {
   byte[] finish();
 
   /**
+   * Throws VERSION_CONFLICT if the shard's replicas have changed since this part began, and too few
+   * of the present ones hold it. For a finished part that the commit log cannot reproduce.
+   */
+  default void checkReplicas() {}
+
+  /**
    * Tells the replicas, without blocking, that the importer still runs. They abandon an import
    * otherwise.
    */

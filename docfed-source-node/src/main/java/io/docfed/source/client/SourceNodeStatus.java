@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
  * @param servedRequestCount subqueries since the node started
  * @param inlineRequestCount those of them that ran on the event loop
  * @param revisionCount document changes whose before-images are kept
+ * @param hasLongImport whether an import has been running on the shard for seconds
  */
 public record SourceNodeStatus(
     State state,
@@ -30,7 +31,8 @@ public record SourceNodeStatus(
     long servedRequestCount,
     long inlineRequestCount,
     long intentCount,
-    long revisionCount) {
+    long revisionCount,
+    boolean hasLongImport) {
   /** A node answers subqueries only while it is READY. */
   public enum State {
     RECOVERING,
@@ -43,7 +45,7 @@ public record SourceNodeStatus(
   /** Returns the status of a node whose store is not open. */
   public static SourceNodeStatus createRecovering(StatusReason reason) {
     return new SourceNodeStatus(
-        State.RECOVERING, reason.message(), reason.code(), 0, 0, 0, 0, 0, 0, 0);
+        State.RECOVERING, reason.message(), reason.code(), 0, 0, 0, 0, 0, 0, 0, false);
   }
 
   /** Asks a source node for its status. */
@@ -61,7 +63,8 @@ public record SourceNodeStatus(
         input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),
-        input.readVarLong());
+        input.readVarLong(),
+        input.readBoolean());
   }
 
   public byte[] encode() {
@@ -78,6 +81,7 @@ public record SourceNodeStatus(
             intentCount,
             revisionCount)
         .forEach(output::writeVarLong);
+    output.writeBoolean(hasLongImport);
     return output.toByteArray();
   }
 }

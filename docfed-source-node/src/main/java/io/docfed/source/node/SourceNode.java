@@ -210,12 +210,14 @@ public final class SourceNode implements AutoCloseable {
     return storage;
   }
 
-  /**
-   * Continues under the version to which its binding has advanced, with that version's replicas.
-   */
+  /** Adopts the replicas of a later version. A node of an external database must reopen instead. */
   public void adoptTopology(Topology topology) {
     otherReplicas.update(topology);
-    LockSupport.unpark(followerThread);
+  }
+
+  /** Returns a number that changes while the node serves subqueries, imports or exports. */
+  public long countActivity() {
+    return subqueries.getServedCount() + transfers.countActivity();
   }
 
   /** See {@link KnownSources#setFederation}. */
@@ -262,7 +264,8 @@ public final class SourceNode implements AutoCloseable {
         subqueries.getServedCount(),
         subqueries.getInlineCount(),
         data == null ? 0 : data.intents.getCount(),
-        data == null ? 0 : data.versions.getRevisionCount());
+        data == null ? 0 : data.versions.getRevisionCount(),
+        data != null && data.imports.hasLongImport());
   }
 
   /**

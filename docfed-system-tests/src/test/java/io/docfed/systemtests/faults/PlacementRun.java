@@ -119,7 +119,7 @@ final class PlacementRun {
             "--site",
             "north",
             "--roles",
-            "source,view",
+            "source,view,commit-log",
             "--spare")
         .requireSuccess();
     String certificate = Files.readString(getDirectory(EAST).resolve("host.pem"));
@@ -130,25 +130,18 @@ final class PlacementRun {
 
   /** The site returns with its old disk, and deletes the replicas that were replaced. */
   private void loseSite() throws Exception {
-    List<String> lostNames = listNodes(fetchHosts(), NORTH);
     runAdminCommand("repair", "--timeout", "5s").requireSuccess();
     killMachine(NORTH);
     Polling.waitUntil("a replica is being replaced", () -> !fetchHosts().get("moves").isEmpty());
     String controller = fetchHosts().get("controller").asText();
     killProcess(getDirectory(controller).resolve("run/host.agent.pid"));
     startMachine(controller);
-    Polling.waitUntil(
-        "only the log's member is left",
-        () -> listNodes(fetchHosts(), NORTH).equals(List.of("commit-log-3")));
+    Polling.waitUntil("all its nodes are replaced", () -> listNodes(fetchHosts(), NORTH).isEmpty());
     runAdminCommand("repair", "--timeout", "1h").requireSuccess();
 
     startMachine(NORTH);
     Polling.waitUntil("the old replicas are deleted", () -> fetchHosts().get("retired").isEmpty());
-    for (String name : lostNames) {
-      assertThat(Files.exists(getDirectory(NORTH).resolve("nodes").resolve(name)))
-          .as(name)
-          .isEqualTo(name.equals("commit-log-3"));
-    }
+    assertThat(getDirectory(NORTH).resolve("nodes")).isEmptyDirectory();
   }
 
   private void drainMachine() throws IOException, InterruptedException {

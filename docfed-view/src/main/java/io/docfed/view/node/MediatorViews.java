@@ -48,7 +48,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
 
   private final ViewHost host;
   private final List<MaterializedView> remoteViews;
-  private final ViewImportClient importClient;
+  private final ViewEnvironment environment;
 
   private final Map<Peer, Optional<ViewHostStatus>> statuses = new ConcurrentHashMap<>();
   private final Map<String, List<ViewShard>> shardsByView = new ConcurrentHashMap<>();
@@ -56,6 +56,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
   private final Deadline lifetime = Deadline.createUnlimited();
   private volatile boolean hasListedReadyHost;
   private volatile Set<Peer> coldNodes = Set.of();
+  private volatile ViewImportClient importClient;
 
   /**
    * The definition's view nodes. {@link #peers} follows them once the added ones have been polled.
@@ -74,6 +75,7 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
       BuildSettings settings,
       @Nullable MediatorViews previous)
       throws IOException {
+    this.environment = environment;
     Federation federation = environment.federation();
     List<MaterializedView> localViews =
         ViewLayout.listViews(federation, topology, Topology.Role.MEDIATOR);
@@ -128,11 +130,14 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
             .toList();
     for (Peer peer : assignedPeers) {
       if (!known.containsValue(peer)) {
-        peer.markCold();
+
         startPolling(peer);
       }
     }
-    host.wakeUp();
+    if (!known.keySet().equals(Set.copyOf(topology.getNodes(Topology.Role.VIEW)))) {
+      importClient =
+          new ViewImportClient(environment.federation(), topology, transport, environment.log());
+    }
   }
 
   private void startPolling(Peer peer) {

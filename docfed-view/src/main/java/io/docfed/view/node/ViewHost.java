@@ -238,13 +238,6 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     return Math.clamp(1 - missing, 0.001, 0.999);
   }
 
-  /**
-   * Ends the pause of the threads that have met a version to which the binding has now advanced.
-   */
-  public void wakeUp() {
-    threads.forEach(LockSupport::unpark);
-  }
-
   public void addRoutes(Routes routes) {
     routes.addBlocking(ViewHostStatus.METHOD, _ -> Codecs.encode(getStatus()::write));
     SliceTransfer.addRoutes(routes, views, scheduler);

@@ -155,7 +155,7 @@ public final class ViewNode implements AutoCloseable {
           sources.adoptTopology(later.topology());
           otherReplicas.update(later.topology());
           transport.getBinding().advanceTo(later.getVersion());
-          next.wakeUp();
+
           definitionHost.openGate(later, routes);
         };
   }

@@ -3,7 +3,6 @@ package io.docfed.source.node.definition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.io.Closer;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.ClusterFiles;
@@ -27,9 +26,7 @@ import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.client.StatusReason;
 import io.docfed.source.node.SourceNode;
 import io.docfed.source.node.lifecycle.NodeState;
-import io.docfed.source.wire.OwnerCall;
 import io.docfed.source.wire.SourceMethods;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,19 +57,12 @@ public final class SourceHost implements AutoCloseable {
 
   private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(1);
 
-  /** Starts what runs beside the node for one version, such as a live source's capture. */
-  public interface Companion {
-    /** May add a handler of {@link SourceMethods#CALL_OWNER_DATABASE} to the routes. */
-    Closeable start(NodeDefinition definition, Transport transport, Routes routes)
-        throws IOException;
-  }
-
   /** A node, the definition under which it has opened, and its clients' version. */
   private record OpenNode(NodeDefinition definition, SourceNode node, DefinitionBinding binding) {}
 
   private final DefinitionHost.Bootstrap bootstrap;
   private final Path directory;
-  private final Companion companion;
+  private final CompanionRunner companion;
   private final DefinitionHost host;
   private final ProposalMarker marker;
   private final TentativeAdoption adoption = new TentativeAdoption();
@@ -88,8 +78,7 @@ public final class SourceHost implements AutoCloseable {
   private @Nullable ShardValidation validation;
   private volatile @Nullable NodeDefinition refusedDefinition;
   private Deadline reopenTime = Deadline.afterMillis(0);
-  private @Nullable Closer companionResources;
-  private volatile Routes companionRoutes = createCompanionRoutes();
+
   private long servedVersion;
   private long oldestWriteVersion;
   private Deadline earlierWriteExpiry = Deadline.afterMillis(0);
@@ -97,13 +86,14 @@ public final class SourceHost implements AutoCloseable {
   private SourceHost(DefinitionHost.Bootstrap bootstrap, Path directory, Companion companion) {
     this.bootstrap = bootstrap;
     this.directory = directory;
-    this.companion = companion;
+
     marker = new ProposalMarker(directory);
     host =
         new DefinitionHost(
             bootstrap,
             Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
             SourceMethods::isWrite);
+    this.companion = new CompanionRunner(companion, host, bootstrap.getNode());
   }
 
   /** Starts to listen. The node opens its store once it has read the definition. */
@@ -148,7 +138,12 @@ public final class SourceHost implements AutoCloseable {
     active = definition;
     if (!definition.runsNode(bootstrap.nodeName())) {
       if (servesEarlierVersion(definition)) {
-        closeCompanion();
+        companion.close();
+        if (definition.canAdvanceFrom(servedVersion)) {
+          requireNonNull(runtime).binding().advanceTo(definition.getVersion());
+          recordServedVersion(definition);
+        }
+        openGate(requireNonNull(runtime), definition);
         return true;
       }
       runProposal(definition.getVersion());
@@ -173,7 +168,7 @@ public final class SourceHost implements AutoCloseable {
         && requestedProposal == null
         && servedVersion >= definition.definition().history().oldestCompatibleVersion()
         && !hasExternalDatabase(getShard(current.definition()).source())
-        && retirement.isServing(current.node().getStatus().servedRequestCount());
+        && retirement.isServing(current.node().countActivity());
   }
 
   private static boolean hasExternalDatabase(Source source) {
@@ -197,6 +192,18 @@ public final class SourceHost implements AutoCloseable {
         return;
       }
     }
+    boolean isInPlace = definition.canAdvanceFrom(servedVersion);
+    recordServedVersion(definition);
+    current.node().setFirstSnapshot(getFirstSnapshot(definition));
+    openGate(current, definition);
+    if (definition.definition().findNode(bootstrap.nodeName()) != null) {
+      companion.follow(definition, isInPlace);
+    }
+    LOG.info(
+        "Node {} runs version {} of the cluster definition", bootstrap.nodeName(), servedVersion);
+  }
+
+  private void recordServedVersion(NodeDefinition definition) {
     if (!definition.canAdvanceFrom(servedVersion)) {
       oldestWriteVersion = definition.getVersion();
     } else if (earlierWriteExpiry.isExpired()) {
@@ -204,13 +211,6 @@ public final class SourceHost implements AutoCloseable {
     }
     earlierWriteExpiry = Deadline.after(EARLIER_WRITE_TIMEOUT);
     servedVersion = definition.getVersion();
-    current.node().setFirstSnapshot(getFirstSnapshot(definition));
-    openGate(current, definition);
-    if (definition.definition().findNode(bootstrap.nodeName()) != null) {
-      restartCompanion(definition);
-    }
-    LOG.info(
-        "Node {} runs version {} of the cluster definition", bootstrap.nodeName(), servedVersion);
   }
 
   /** The directory's identity was checked against the node's own file. */
@@ -325,8 +325,7 @@ public final class SourceHost implements AutoCloseable {
       return null;
     }
     var _ = node.getFailure().thenAccept(host.getFailure()::complete);
-    node.getRoutes()
-        .addInline(SourceMethods.CALL_OWNER_DATABASE, call -> companionRoutes.dispatch(call));
+    node.getRoutes().addInline(SourceMethods.CALL_OWNER_DATABASE, companion::dispatch);
     OpenNode next = new OpenNode(definition, node, transport.getBinding());
     runtime = next;
     if (holdsCalls) {
@@ -396,7 +395,7 @@ public final class SourceHost implements AutoCloseable {
       // The announcement is also withdrawn after its activation.
       if (host.getDefinitions().getCommitLog().readHead(host.getLifetime()).definitionVersion()
           == activeVersion) {
-        closeCompanion();
+        companion.close();
         servedVersion = 0;
         closeNode(
             StatusReason.Code.DEFINITION_PENDING.withMessage(
@@ -432,28 +431,6 @@ public final class SourceHost implements AutoCloseable {
     runtime = null;
     if (previous != null) {
       previous.node().close();
-    }
-  }
-
-  private void restartCompanion(NodeDefinition definition) throws IOException {
-    closeCompanion();
-    Closer resources = Closer.create();
-    companionResources = resources;
-    Transport transport = host.bindTransport(definition.getVersion(), 0);
-    resources.register(transport::close);
-    Routes routes = createCompanionRoutes();
-    resources.register(companion.start(definition, transport, routes));
-    companionRoutes = routes;
-  }
-
-  private static Routes createCompanionRoutes() {
-    return new Routes().setFallback(call -> call.respond(OwnerCall.encodeRefusal()));
-  }
-
-  private void closeCompanion() throws IOException {
-    if (companionResources != null) {
-      companionResources.close();
-      companionResources = null;
     }
   }
 
@@ -528,7 +505,7 @@ public final class SourceHost implements AutoCloseable {
   public void close() throws IOException {
     host.stopFollowing();
     try (host) {
-      closeCompanion();
+      companion.close();
       closeValidation();
       OpenNode current = runtime;
       if (current != null) {

@@ -1,6 +1,8 @@
 package io.docfed.source.node.transfer;
 
 import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.Commit;
@@ -75,6 +77,7 @@ public final class ImportStaging {
   private static final long HEAP_BYTES_PER_THREAD = 256 << 20;
 
   private static final int PROGRESS_INTERVAL = 4096;
+  private static final long LONG_IMPORT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final class Load {
     final BulkLoad target;
@@ -91,6 +94,7 @@ public final class ImportStaging {
     final Map<Long, Load> loads = new ConcurrentHashMap<>();
     final AtomicLong documentCount = new AtomicLong();
     final LongAdder checksum = new LongAdder();
+
     volatile long activityNanos = System.nanoTime();
 
     /** Set once a generator has staged all documents. */
@@ -114,6 +118,11 @@ public final class ImportStaging {
 
   /** Held while an import is generated or discarded, so that a retry waits for the last attempt. */
   private final Object generationLock = new Object();
+
+  private final Cache<String, Long> firstRenewalNanos =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(ShardImport.RENEWAL_INTERVAL.multipliedBy(5))
+          .build();
 
   public ImportStaging(Schema schema, Shard shard, Store store, VersionedStore versions) {
     this.schema = schema;
@@ -369,7 +378,15 @@ public final class ImportStaging {
     versions.writeJournal(new JournalUpdate(Map.of(), List.of(PREFIX + importId)));
   }
 
+  /** Returns whether an importer has been renewing its lease for long, and still does. */
+  public boolean hasLongImport() {
+    long nowNanos = System.nanoTime();
+    return firstRenewalNanos.asMap().values().stream()
+        .anyMatch(nanos -> nowNanos - nanos > LONG_IMPORT_NANOS);
+  }
+
   void renewLease(String importId) {
+    firstRenewalNanos.asMap().computeIfAbsent(importId, _ -> System.nanoTime());
     finishedActivityNanos.replace(importId, System.nanoTime());
     UnfinishedImport staged = unfinished.get(importId);
     if (staged != null) {

@@ -48,6 +48,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -65,6 +66,7 @@ public final class TransferService implements AutoCloseable {
   private final NodeState state;
   private final ShardStorage storage;
   private final DirectorySender fileSender = new DirectorySender();
+  private final AtomicLong activityCount = new AtomicLong();
   private final Set<ServerCall> runningCalls = ConcurrentHashMap.newKeySet();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("transfer-", 0).factory());
@@ -88,6 +90,13 @@ public final class TransferService implements AutoCloseable {
     fileSender.addRoutes(routes);
     addRoute(routes, SourceMethods.VERIFY_FILES, _ -> verifyFiles());
     addRespondingRoute(routes, SourceMethods.LIST_UNMAPPED_DATA, this::listUnmappedData);
+  }
+
+  /**
+   * Returns a number that has grown since the last call if an import or an export is in progress.
+   */
+  public long countActivity() {
+    return runningCalls.isEmpty() ? activityCount.get() : activityCount.incrementAndGet();
   }
 
   private void addRoute(Routes routes, int method, Routes.Handler handler) {
@@ -226,6 +235,7 @@ public final class TransferService implements AutoCloseable {
 
   /** Runs on the event loop. */
   private void renewImport(ServerCall call) {
+    activityCount.incrementAndGet();
     ShardData data = storage.peekData();
     if (data != null) {
       data.imports.renewLease(new ByteReader(call.getPayload()).readString());
