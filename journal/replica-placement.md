@@ -21,7 +21,7 @@ The *placement* is one entry of the log's metadata: the hosts, the running moves
 ## Invariants
 
 - **P1** A learner is in no topology but its own. No read, write quorum or copy uses it.
-- **P2** Some member of each shard holds every import. A member leaves only in a version that a current learner or remaining member has voted for, and the log refuses that version if an import follows the vote. The log itself has the amendments.
+- **P2** Some member of each shard holds every import. A member leaves only in a version that a current learner or remaining member has voted for, and the log refuses that version if an import follows the vote. The log itself has the amendments. A baseline and the first load of a mirror count as imports.
 - **P3** No member's files are deleted. A learner is retired only by a write that finds its move unmarked, or marked with a version that is taken. A definition adds it only with the marked version. Names are not reused.
 - **P4** A learner starts only on a host that may hold its source, and has no other node of its shard.
 - **P5** Each write is a compare-and-set, on the placement's revision or on the definition's version. So the election of the controller is needed only for progress, and a clock only decides when to act.
@@ -51,3 +51,36 @@ P2 does not survive the loss of a learner's disk between its vote and the activa
 `PlacementSimulation` runs the controller and the operators' requests on three observers at once, for 200 seeds of 3,000 steps. Observations are stale and sometimes wrong, every write and vote is delayed, controllers crash, hosts go down, disks become old or empty, and imports reach only a majority. It checks P2 to P4 and P6 after each step. Then the faults end, every shard must be spread over the sites with nothing left over, and one host dies for good and must be replaced.
 
 It catches three injected defects: an ignored import after the vote, a promotion without a vote, and a cancellation that ignores the mark. It found no defect in the controller. Agents, the election and the rollouts are not simulated; `PlacementControllerTest` and `PlacementTest` cover them.
+
+## A switch without a pause
+
+The first moves worked, and stalled every search for 0.4 to 1.1 s. A version made each mediator and view node build a new runtime: it stopped the view threads (100 ms), opened new TLS connections to every node, and lost its plans and caches, while each node parsed the federation again. It also failed running imports and backups, and made every live mirror stale until its capture had restarted.
+
+| Option | Outcome |
+|---|---|
+| Speed up each of those steps | Not built. The handshakes alone grow with mediators times nodes. |
+| Let reads ignore such a version | Not built. The head would need a second version, and writes would still wait. |
+| **Adopt it in place** | Chosen. A version with the same federation, ranges and shards only replaces the replica lists, and then advances the binding. Readers of the head wait for that instead of failing. |
+
+That needed four rules, because the bound log client had been what protected writes:
+
+- The version is still a fence, so an amendment that was prepared on the old replicas starts again. A source therefore accepts the previous version's prepares for 10 s. Otherwise the mediator, whose binding has advanced, takes the refusal for an outage.
+- An import checks, before its commit and after each fence, that a majority of the present replicas holds each part that the log lacks. A first attempt kept the old path while an import ran in the mediator, which was safe, but failed the import.
+- A learner gets no staged documents. Under one import a second it would copy the shard forever, so such a shard's imports go through the log.
+- A removed node advances too, and closes 5 s after its last subquery, import or export.
+
+Five hosts on four cores of a busy machine, 500,000 dossiers, 150 searches and 20 amendments a second, one run each. A window runs from the command's start to 5 s after its end, and includes the learner's start and copy on the same cores. No request failed in either run.
+
+| Window | New runtime: p99, slowest | In place: p99, slowest |
+|---|--:|--:|
+| none | 15, 25 ms (a separate run) | 45, 74 ms |
+| add a replica (the processes' first version) | 912, 1,144 ms | 121, 311 ms |
+| retire it | 522, 688 ms | 45, 126 ms |
+| move the largest source | 415, 594 ms | 30, 108 ms |
+| move a view replica | 385, 579 ms | 30, 83 ms |
+
+From the commit to a mediator's adoption took 11 to 14 ms, and 181 ms the first time, when its classes were loaded.
+
+## The commit log's members
+
+A member is moved like a replica, but its promotion is the log's [own change of members](log-membership.md), which has no version to mark. A promotion ends early only if the learner has failed. If the learner becomes a member at just that moment, it is a dead member like any other, and is replaced. The placement keeps every such move, so that a cluster file of any age can be brought to the present members.

@@ -22,11 +22,13 @@ final class InactivityTimeout {
   /** Giving up on a long transfer costs more than waiting out a collector's pause at its peer. */
   private static final int BULK_FACTOR = 3;
 
-  private InactivityTimeout() {}
+  private static final int TRANSFER_TICKS = 60_000 / TICK_MILLIS;
+
+private InactivityTimeout() {}
 
   static boolean isExceeded(int silentTicks, TrafficClass trafficClass, boolean duringHandshake) {
-    int limit =
-        MIN_TICKS
+    if (trafficClass == TrafficClass.TRANSFER && !duringHandshake) { return silentTicks >= TRANSFER_TICKS; }
+int limit = MIN_TICKS
             * (trafficClass != TrafficClass.INTERACTIVE
                 ? BULK_FACTOR
                 : duringHandshake ? HANDSHAKE_FACTOR : 1);

@@ -10,6 +10,12 @@ public enum TrafficClass {
   /** Its send buffer is limited, so that it yields to other traffic: see {@link BulkWindow}. */
   BULK,
 
+/**
+ * Like {@link #BULK}, for imports and backups, whose work a lost connection would discard. An open
+ * connection survives a minute's pause of its peer.
+ */
+TRANSFER,
+
   /**
    * For the ranges of files, on several connections. The caller limits the bytes in flight, since
    * the largest send buffer that a process may set is too small to fill a link.

@@ -75,7 +75,7 @@ public final class CommitLogBackup {
       try (Peer peer = transport.connect(member);
           ResponseStream stream =
               peer.openStream(
-                  TrafficClass.BULK,
+                  TrafficClass.TRANSFER,
                   Methods.BACKUP,
                   request.toByteArray(),
                   Deadline.createUnlimited());

@@ -79,7 +79,7 @@ final class RemoteImport implements ShardImport {
       streams.put(
           replica,
           replica.peer.openStream(
-              TrafficClass.BULK, SourceMethods.GENERATE_IMPORT, request.toByteArray(), deadline));
+              TrafficClass.TRANSFER, SourceMethods.GENERATE_IMPORT, request.toByteArray(), deadline));
     }
     Map<Replica, ImportDigest> digests = new HashMap<>();
     try {
@@ -176,7 +176,7 @@ final class RemoteImport implements ShardImport {
     List<Replica> targets = List.copyOf(liveReplicas);
     checkQuorum(targets);
     QuorumWrite write = new QuorumWrite(replicaSet, getQuorum());
-    write.send(targets, TrafficClass.BULK, method, request, deadline);
+    write.send(targets, TrafficClass.TRANSFER, method, request, deadline);
     return write;
   }
 

@@ -26,7 +26,7 @@ public final class ShardExport extends AbstractIterator<byte[]> implements AutoC
   private ShardExport(Peer peer, ByteWriter request) {
     stream =
         peer.openStream(
-            TrafficClass.BULK,
+            TrafficClass.TRANSFER,
             SourceMethods.EXPORT,
             request.toByteArray(),
             Deadline.createUnlimited());
