@@ -280,7 +280,8 @@ final class ClientConnection extends FramedConnection {
       abort("the node at its address has another name or cluster secret", false);
       return;
     }
-    boolean isBulk = link.trafficClass == TrafficClass.BULK || link.trafficClass == TrafficClass.TRANSFER;
+    boolean isBulk =
+        link.trafficClass == TrafficClass.BULK || link.trafficClass == TrafficClass.TRANSFER;
     beginFrame(Frames.PROOF, 0, Frames.PROOF_BYTES + 1)
         .writeBytes(credentials.computeProof(Frames.PROOF, node.name(), nonce, serverNonce))
         .writeByte(

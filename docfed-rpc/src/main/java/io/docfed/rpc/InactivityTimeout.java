@@ -24,11 +24,14 @@ final class InactivityTimeout {
 
   private static final int TRANSFER_TICKS = 60_000 / TICK_MILLIS;
 
-private InactivityTimeout() {}
+  private InactivityTimeout() {}
 
   static boolean isExceeded(int silentTicks, TrafficClass trafficClass, boolean duringHandshake) {
-    if (trafficClass == TrafficClass.TRANSFER && !duringHandshake) { return silentTicks >= TRANSFER_TICKS; }
-int limit = MIN_TICKS
+    if (trafficClass == TrafficClass.TRANSFER && !duringHandshake) {
+      return silentTicks >= TRANSFER_TICKS;
+    }
+    int limit =
+        MIN_TICKS
             * (trafficClass != TrafficClass.INTERACTIVE
                 ? BULK_FACTOR
                 : duringHandshake ? HANDSHAKE_FACTOR : 1);

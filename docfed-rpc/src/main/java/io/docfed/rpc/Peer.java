@@ -29,7 +29,7 @@ public final class Peer implements AutoCloseable {
   private final Topology.Node node;
   private final Link interactive;
   private final Link bulk;
-private final Link transfer;
+  private final Link transfer;
   private final List<Link> fileCopies;
   private final AtomicInteger fileCopyCallCount = new AtomicInteger();
 
@@ -38,7 +38,7 @@ private final Link transfer;
     this.node = node;
     interactive = new Link(transport, node, TrafficClass.INTERACTIVE, interactiveOutbox);
     bulk = new Link(transport, node, TrafficClass.BULK, bulkOutbox);
-transfer = new Link(transport, node, TrafficClass.TRANSFER, bulkOutbox);
+    transfer = new Link(transport, node, TrafficClass.TRANSFER, bulkOutbox);
     fileCopies =
         Stream.generate(() -> new Link(transport, node, TrafficClass.FILE_COPY, bulkOutbox))
             .limit(FILE_COPY_LINK_COUNT)
@@ -82,7 +82,7 @@ transfer = new Link(transport, node, TrafficClass.TRANSFER, bulkOutbox);
         switch (trafficClass) {
           case INTERACTIVE -> interactive;
           case BULK -> bulk;
-case TRANSFER -> transfer;
+          case TRANSFER -> transfer;
           case FILE_COPY ->
               fileCopies.get(
                   Math.floorMod(fileCopyCallCount.getAndIncrement(), FILE_COPY_LINK_COUNT));
@@ -160,7 +160,7 @@ case TRANSFER -> transfer;
   public void close() {
     interactive.close();
     bulk.close();
-transfer.close();
+    transfer.close();
     fileCopies.forEach(Link::close);
     transport.removePeer(this);
   }

@@ -10,11 +10,11 @@ public enum TrafficClass {
   /** Its send buffer is limited, so that it yields to other traffic: see {@link BulkWindow}. */
   BULK,
 
-/**
- * Like {@link #BULK}, for imports and backups, whose work a lost connection would discard. An open
- * connection survives a minute's pause of its peer.
- */
-TRANSFER,
+  /**
+   * Like {@link #BULK}, for imports and backups, whose work a lost connection would discard. An
+   * open connection survives a minute's pause of its peer.
+   */
+  TRANSFER,
 
   /**
    * For the ranges of files, on several connections. The caller limits the bytes in flight, since

@@ -1,7 +1,5 @@
 package io.docfed.rpc;
 
-import java.util.concurrent.CountDownLatch;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,7 @@ import io.docfed.model.Deadline;
 import io.docfed.rpc.TcpProxy.Mode;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,28 +85,47 @@ class ReconnectionTest {
   }
 
   @Test
-void transferOutlastsAPauseThatEndsABulkCall() throws Exception {
-Topology.Node node = TransportTest.createNode("paused");
-CountDownLatch resumption = new CountDownLatch(1);
-try (Transport pausedTransport = new Transport(Credentials.ofSecret(TransportTest.SECRET), 1)) {
-pausedTransport.listen(node, new Routes().addInline(ECHO, call -> call.respond(call.getPayload())).addInline(HANG, call -> { resumption.await(); call.respond(MESSAGE); }));
-Peer client = transport.connect(node);
-assertEchoes(client, TrafficClass.BULK);
-assertEchoes(client, TrafficClass.TRANSFER);
-CompletableFuture<byte[]> response = new CompletableFuture<>();
+  void transferOutlastsAPauseThatEndsABulkCall() throws Exception {
+    Topology.Node node = TransportTest.createNode("paused");
+    CountDownLatch resumption = new CountDownLatch(1);
+    try (Transport pausedTransport = new Transport(Credentials.ofSecret(TransportTest.SECRET), 1)) {
+      pausedTransport.listen(
+          node,
+          new Routes()
+              .addInline(ECHO, call -> call.respond(call.getPayload()))
+              .addInline(
+                  HANG,
+                  call -> {
+                    resumption.await();
+                    call.respond(MESSAGE);
+                  }));
+      Peer client = transport.connect(node);
+      assertEchoes(client, TrafficClass.BULK);
+      assertEchoes(client, TrafficClass.TRANSFER);
+      CompletableFuture<byte[]> response = new CompletableFuture<>();
 
-// The handler blocks the server's only event loop, so no ping is answered.
-client.send(TrafficClass.TRANSFER, HANG, MESSAGE, Deadline.createUnlimited(), ResponseListener.createCompleting(response));
-try {
-assertThatThrownBy(() -> client.call(TrafficClass.BULK, HANG, MESSAGE, Deadline.createUnlimited())).hasMessageContaining("no answer");
-Thread.sleep(2 * InactivityTimeout.TICK_MILLIS);
-} finally { resumption.countDown(); }
+      // The handler blocks the server's only event loop, so no ping is answered.
+      client.send(
+          TrafficClass.TRANSFER,
+          HANG,
+          MESSAGE,
+          Deadline.createUnlimited(),
+          ResponseListener.createCompleting(response));
+      try {
+        assertThatThrownBy(
+                () -> client.call(TrafficClass.BULK, HANG, MESSAGE, Deadline.createUnlimited()))
+            .hasMessageContaining("no answer");
+        Thread.sleep(2 * InactivityTimeout.TICK_MILLIS);
+      } finally {
+        resumption.countDown();
+      }
 
-assertThat(response.get()).isEqualTo(MESSAGE);
-}
-}
+      assertThat(response.get()).isEqualTo(MESSAGE);
+    }
+  }
 
-@Test void idempotentCallMovesToANewConnectionAfterAPowerLoss() throws Exception {
+  @Test
+  void idempotentCallMovesToANewConnectionAfterAPowerLoss() throws Exception {
     assertEchoes(peer, TrafficClass.INTERACTIVE);
     proxy.setModes(Mode.RESET, Mode.FORWARD);
     Thread.sleep(1100);

@@ -1,4 +1,5 @@
 package io.docfed.cli.plan;
+
 import static io.docfed.definition.placement.Host.MIN_TOLERANT_SITE_COUNT;
 
 import io.docfed.cli.node.NodeConfig;
@@ -22,7 +23,6 @@ import java.util.stream.Collectors;
  */
 record Inventory(List<Host> hosts, Map<Source, ResourceDemand> demands, RangePolicy rangePolicy) {
   private static final DataType WEIGHT_TYPE = DataType.decimal(18, 3);
-  
 
   /**
    * A machine.

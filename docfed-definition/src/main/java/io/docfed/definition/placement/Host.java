@@ -27,9 +27,9 @@ public record Host(
     int failedCopyCount) {
 
   /** With fewer sites, one has at least half of the commit log's members. */
-public static final int MIN_TOLERANT_SITE_COUNT = 3;
+  public static final int MIN_TOLERANT_SITE_COUNT = 3;
 
-public Host withDraining(boolean isDraining) {
+  public Host withDraining(boolean isDraining) {
     return new Host(
         name, site, roles, sources, capacity, spare, joining, isDraining, failedCopyCount);
   }

@@ -180,10 +180,13 @@ public final class PlacementRequests {
       return placer.describeShortage(group);
     }
     String site = candidates.getFirst().site();
-if (node.role() == Topology.Role.COMMIT_LOG && 2 * (placer.countInSite(group, node, site) + 1) > cluster.listMembers(group).size()
- && next.hosts.stream().filter(host -> !host.draining()).map(Host::site).distinct().count() >= Host.MIN_TOLERANT_SITE_COUNT) {
- return "site " + site + " would have most of the commit log's members"; }
-placer.addMove(group, node, candidates.getFirst(), Move.Reason.DRAIN);
+    if (node.role() == Topology.Role.COMMIT_LOG
+        && 2 * (placer.countInSite(group, node, site) + 1) > cluster.listMembers(group).size()
+        && next.hosts.stream().filter(host -> !host.draining()).map(Host::site).distinct().count()
+            >= Host.MIN_TOLERANT_SITE_COUNT) {
+      return "site " + site + " would have most of the commit log's members";
+    }
+    placer.addMove(group, node, candidates.getFirst(), Move.Reason.DRAIN);
     return null;
   }
 

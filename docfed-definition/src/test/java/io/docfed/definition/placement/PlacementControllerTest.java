@@ -133,17 +133,20 @@ class PlacementControllerTest {
   }
 
   @Test
-void drainMustNotGiveOneSiteMostOfTheLog() {
-for (String site : List.of("east", "west", "north")) {
-placement = createRequests().joinHost(createHost("log-" + site, site, Role.COMMIT_LOG));
-nodes.add(new Node("commit-log-" + site, Role.COMMIT_LOG, null, 0, "log-" + site, 2)); }
-placement = createRequests().joinHost(createHost("spare", "west", Role.COMMIT_LOG));
+  void drainMustNotGiveOneSiteMostOfTheLog() {
+    for (String site : List.of("east", "west", "north")) {
+      placement = createRequests().joinHost(createHost("log-" + site, site, Role.COMMIT_LOG));
+      nodes.add(new Node("commit-log-" + site, Role.COMMIT_LOG, null, 0, "log-" + site, 2));
+    }
+    placement = createRequests().joinHost(createHost("spare", "west", Role.COMMIT_LOG));
 
-assertThatThrownBy(() -> createRequests().drainHost("log-east")).hasMessageContaining("site west would have most");
-assertThat(createRequests().drainHost("log-west").findHost("log-west").draining()).isTrue();
-}
+    assertThatThrownBy(() -> createRequests().drainHost("log-east"))
+        .hasMessageContaining("site west would have most");
+    assertThat(createRequests().drainHost("log-west").findHost("log-west").draining()).isTrue();
+  }
 
-@Test void reservedSourceAndExternalDatabaseStayWhereTheyAre() {
+  @Test
+  void reservedSourceAndExternalDatabaseStayWhereTheyAre() {
     healthByNode.put("bank", DEAD);
     healthByNode.put("database", DEAD);
     assertThat(runRound().problems())

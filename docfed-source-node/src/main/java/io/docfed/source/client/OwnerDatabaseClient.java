@@ -9,19 +9,34 @@ import io.docfed.model.schema.Schema;
 import io.docfed.rpc.TrafficClass;
 import io.docfed.source.wire.OwnerCall;
 import io.docfed.source.wire.SourceMethods;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 
 /** Sends calls to the replica of a live source that follows its database. Thread-safe. */
 final class OwnerDatabaseClient {
   private static final int MAX_INTERACTIVE_BYTES = 64 << 10;
 
+  /** A change of the source's replicas restarts its capture, for which calls wait this long. */
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
   private final Schema schema;
-  private final ReplicaSet firstShard;
+  private volatile ReplicaSet currentSet;
+  private volatile Deadline handoverEnd = Deadline.afterMillis(0);
   private volatile int holderIndex;
 
   OwnerDatabaseClient(Schema schema, ReplicaSet firstShard) {
     this.schema = schema;
-    this.firstShard = firstShard;
+    currentSet = firstShard;
+  }
+
+  /** Takes the sets of all shards, after a change of this source's replicas. */
+  void adoptReplicas(List<ReplicaSet> replicaSets) {
+    currentSet = replicaSets.get(currentSet.shard.index());
+    handoverEnd = Deadline.after(HANDOVER_TIMEOUT);
   }
 
   <R> CompletableFuture<R> send(OwnerCall<R> call, Deadline deadline) {
@@ -30,6 +45,7 @@ final class OwnerDatabaseClient {
   }
 
   private <R> R callReplicas(OwnerCall<R> call, Deadline deadline) {
+    ReplicaSet firstShard = currentSet;
     byte[] request = Codecs.encode(call::write);
     TrafficClass trafficClass =
         request.length > MAX_INTERACTIVE_BYTES ? TrafficClass.BULK : TrafficClass.INTERACTIVE;
@@ -59,10 +75,14 @@ final class OwnerDatabaseClient {
         failure = e;
         if (!call.isRepeatable()) {
           holderIndex = (index + 1) % replicaCount;
-          break;
+          throw firstShard.toShardFailure(e);
         }
       }
     }
-    throw firstShard.toShardFailure(failure);
+    if (handoverEnd.isExpired() || deadline.isExpired()) {
+      throw firstShard.toShardFailure(failure);
+    }
+    LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    return callReplicas(call, deadline);
   }
 }

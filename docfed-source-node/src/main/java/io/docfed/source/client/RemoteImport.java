@@ -79,7 +79,10 @@ final class RemoteImport implements ShardImport {
       streams.put(
           replica,
           replica.peer.openStream(
-              TrafficClass.TRANSFER, SourceMethods.GENERATE_IMPORT, request.toByteArray(), deadline));
+              TrafficClass.TRANSFER,
+              SourceMethods.GENERATE_IMPORT,
+              request.toByteArray(),
+              deadline));
     }
     Map<Replica, ImportDigest> digests = new HashMap<>();
     try {

@@ -75,7 +75,15 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
    * before the binding advances.
    */
   public void adoptTopology(Topology topology) {
-    replicaSets = replicaSets.stream().map(set -> set.adoptTopology(topology, transport)).toList();
+    List<ReplicaSet> previous = replicaSets;
+    replicaSets = previous.stream().map(set -> set.adoptTopology(topology, transport)).toList();
+    ownerDatabases.forEach(
+        (source, client) -> {
+          if (previous.stream()
+              .anyMatch(set -> set.shard.source().equals(source) && !replicaSets.contains(set))) {
+            client.adoptReplicas(replicaSets);
+          }
+        });
   }
 
   @Override

@@ -145,7 +145,8 @@ final class PlacementRun {
   }
 
   private void drainMachine() throws IOException, InterruptedException {
-    assertThat(runAdminCommand("replica", "retire", "commit-log-1").standardError()).contains("cannot be retired");
+    assertThat(runAdminCommand("replica", "retire", "commit-log-1").standardError())
+        .contains("cannot be retired");
     assertThat(listNodes(fetchHosts(), JOINED)).hasSizeGreaterThan(1);
     runAdminCommand("drain", JOINED, "--remove").requireSuccess();
     assertThat(fetchHosts().get("hosts")).hasSize(3);
