@@ -5,36 +5,22 @@ import com.google.common.collect.Iterators;
 import com.google.common.math.LongMath;
 import io.docfed.mediator.io.ExternalSorter;
 import io.docfed.mediator.operator.Demand;
-import io.docfed.mediator.operator.GroupTable;
 import io.docfed.mediator.operator.LeafQuery;
 import io.docfed.mediator.operator.OperatorContext;
 import io.docfed.mediator.operator.Operators;
 import io.docfed.mediator.operator.RowEvaluator;
 import io.docfed.mediator.operator.TupleOrder;
-import io.docfed.mediator.read.AssembledDocument;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.Scan;
-import io.docfed.model.ErrorCode;
-import io.docfed.model.SqlState;
-import io.docfed.model.StatementException;
-import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
-import io.docfed.model.expression.Expression.Comparison;
-import io.docfed.model.expression.Expression.HeaderField;
 import io.docfed.model.expression.Expression.ItemAggregate;
-import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.Interpreter;
-import io.docfed.model.expression.Variable;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
-import io.docfed.model.subquery.Order;
 import io.docfed.planner.logical.DerivedInput;
 import io.docfed.planner.logical.Expressions;
-import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.PlanNode;
 import io.docfed.planner.logical.SelectPlan;
 import java.util.ArrayList;
@@ -46,7 +32,6 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The operators of one page of one query. Nothing is read before {@link #open}. */
@@ -63,10 +48,8 @@ final class Pipeline {
   private final DocumentAggregates aggregates;
   private final RowEvaluator evaluator;
   private final @Nullable Object @Nullable [] resumeKey;
-  private final long offset;
-  private final long remainingCount;
+  private final PageRange range;
 
-  /** The rows to compute: the offset, the page, and one more that proves another page exists. */
   private final long neededCount;
 
   /** How many rows an operator above will probably read. It limits nothing. */
@@ -133,16 +116,8 @@ final class Pipeline {
     this.evaluator = new RowEvaluator(slots, values, context);
     this.resumeKey = position == null ? null : position.lastSortKey();
     query.getFallibleConstants().forEach(constant -> Interpreter.evaluate(constant, values));
-    long limit = evaluateRowCount("LIMIT", plan.limit(), Long.MAX_VALUE);
-    offset =
-        resumeKey != null
-            ? 0
-            : LongMath.saturatedAdd(
-                evaluateRowCount("OFFSET", plan.offset(), 0),
-                position == null ? 0 : position.rowCount());
-    remainingCount = position == null ? limit : limit - position.rowCount();
-    neededCount =
-        LongMath.saturatedAdd(offset, isPaged() ? request.pageSize() + 1 : remainingCount);
+    range = PageRange.create(plan, position, request.pageSize(), values);
+    neededCount = range.getNeededCount();
     showsReadOnlyParts =
         plan.documentId() != null
             && (readsReadOnlySource(getShownProjection())
@@ -206,15 +181,15 @@ final class Pipeline {
 
   /** Returns whether the limit allows rows beyond this page. */
   boolean isPaged() {
-    return remainingCount > request.pageSize();
+    return range.isPaged();
   }
 
   long getOffset() {
-    return offset;
+    return range.offset();
   }
 
   long getRemainingCount() {
-    return remainingCount;
+    return range.remainingCount();
   }
 
   int getSortedKeyCount() {
@@ -230,7 +205,7 @@ final class Pipeline {
     return plan.documentId() != null
         && (needsSort()
             || plan.input() != null
-            || offset > 0
+            || range.offset() > 0
             || !plan.groupings().isEmpty()
             || !query.getRowProjection().collections().isEmpty());
   }
@@ -245,17 +220,20 @@ final class Pipeline {
 
   /** Returns the tuples of the page, followed by one more if there is a further page. */
   Iterator<@Nullable Object[]> open() {
-    if (remainingCount <= 0) {
+    if (range.remainingCount() <= 0) {
       return Collections.emptyIterator();
     }
     Iterator<@Nullable Object[]> tuples =
-        slice(sortBounds == null ? openSorted() : sortWithin(sortBounds), offset, getInputCount());
+        slice(
+            sortBounds == null ? openSorted() : sortWithin(sortBounds),
+            range.offset(),
+            getInputCount());
     if (!loadsDocumentsLast()) {
       return tuples;
     }
     Projection projection = getShownProjection();
     Expression filter = Objects.requireNonNullElse(plan.filter(), query.getAccess().getRowFilter());
-    long outputCount = neededCount - offset;
+    long outputCount = neededCount - range.offset();
     tuples =
         new DocumentLoader(
             tuples,
@@ -362,31 +340,12 @@ final class Pipeline {
     if (!boundsFilter.equals(Expression.TRUE)) {
       filter = Expressions.and(filter, boundsFilter);
     }
-    Scan.Position after = null;
-    Field field = scanOrder.order().field();
-    if (resumeKey != null && scanOrder.separatesDocuments()) {
-      after = scanOrder.getPosition(resumeKey);
-    } else if (resumeKey != null && field != null && !field.mayReadAsNull()) {
-      ComparisonOperator operator =
-          scanOrder.order().descending()
-              ? ComparisonOperator.LESS_OR_EQUAL
-              : ComparisonOperator.GREATER_OR_EQUAL;
-      filter =
-          Expressions.and(
-              filter,
-              new Comparison(
-                  operator, new HeaderField(field), new Literal(resumeKey[0], field.type())));
-    }
-    // A sort or grouping reads one document beyond the last that it needs.
-    long rowCount = Math.min(neededCount, expectedCount);
-    long documentCount =
-        scanOrder.sortedKeyCount() == 0
-            ? Long.MAX_VALUE
-            : (needsSort() || !plan.groupings().isEmpty())
-                ? LongMath.saturatedAdd(rowCount, rowCount / 4 + 2)
-                : rowCount;
-    return new Scan(
-        filter, scanOrder.order(), after, documentCount, getScanProjection(), retainedDocuments);
+    return createPageScan()
+        .createScan(filter, Math.min(neededCount, expectedCount), getScanProjection());
+  }
+
+  private PageScan createPageScan() {
+    return new PageScan(query, scanOrder, resumeKey, reader, retainedDocuments);
   }
 
   /** Returns whether later rows replace those whose document has become unreachable or changed. */
@@ -413,69 +372,10 @@ final class Pipeline {
   private JoinedRows joinDocuments() {
     Scan scan = createScan();
     return new JoinedRows(
-        aggregates.attach(scanDocuments(scan), scan, evaluator.slots()),
+        aggregates.attach(createPageScan().scanDocuments(scan), scan, evaluator.slots()),
         plan.joins(),
         evaluator.values(),
         context);
-  }
-
-  private Iterator<AssembledDocument> scanDocuments(Scan scan) {
-    if (resumeKey == null
-        || scan.after() == null
-        || plan.sortKeys().size() == scanOrder.getDocumentKeyCount()) {
-      return reader.scan(scan);
-    }
-    // The previous page may have ended within a document, whose remaining rows come first.
-    Projection remainder = skipReturnedItems(resumeKey);
-    Iterator<AssembledDocument> interrupted =
-        retainedDocuments == null
-            ? reader.fetch(List.of(scan.after().id()), remainder, scan.filter())
-            : reader.scan(
-                new Scan(
-                    Expressions.and(scan.filter(), createIdFilter(scan.after().id())),
-                    Order.IDENTITY_DESCENDING,
-                    null,
-                    1,
-                    remainder,
-                    retainedDocuments));
-    return Iterators.concat(
-        interrupted,
-        Iterators.concat(Iterators.transform(Iterators.singletonIterator(scan), reader::scan)));
-  }
-
-  private Expression createIdFilter(DocumentId id) {
-    DataType type = query.getAccess().getSchema().identityType();
-    return new Comparison(
-        ComparisonOperator.EQUAL,
-        new Expression.Identity(type),
-        new Literal(id.getStoredValue(), type));
-  }
-
-  /** Keeps the pages within one huge document from each fetching all items before them. */
-  private Projection skipReturnedItems(@Nullable Object[] lastKey) {
-    Projection projection = getScanProjection();
-    int keyIndex = scanOrder.getDocumentKeyCount();
-    if (scanOrder.sortedKeyCount() == keyIndex || lastKey[keyIndex] == null) {
-      return projection;
-    }
-    Variable variable = plan.joins().getFirst().variable();
-    Expression key = Expressions.getKey(variable);
-    Expression notReturned =
-        new Comparison(
-            ComparisonOperator.GREATER_OR_EQUAL, key, new Literal(lastKey[keyIndex], key.type()));
-    return new Projection(
-        projection.headerFields(),
-        projection.collections().stream()
-            .map(
-                items ->
-                    items.collection().equals(variable.collection()) && query.isOnlyReader(variable)
-                        ? new Projection.Items(
-                            items.collection(),
-                            items.fields(),
-                            Expressions.and(items.filterHint(), notReturned),
-                            items.maxItems())
-                        : items)
-            .toList());
   }
 
   private Iterator<@Nullable Object[]> projectDocuments() {
@@ -521,31 +421,9 @@ final class Pipeline {
   }
 
   private Iterator<@Nullable Object[]> projectGroups() {
-    SourceGrouping sourceGrouping = findSourceGrouping();
-    BooleanSupplier rows = null;
-    for (Grouping grouping : plan.groupings()) {
-      Iterator<@Nullable Object[]> groups =
-          rows == null && sourceGrouping != null
-              ? sourceGrouping.computeGroups(context)
-              : group(rows == null ? openJoinedRows() : rows, grouping);
-      rows = evaluator.bind(groups, grouping.getSlots(), grouping.having());
-    }
-    return evaluator.project(
-        Objects.requireNonNull(rows), query.getTupleExpressions(), plan.sortKeys().size());
-  }
-
-  private Iterator<@Nullable Object[]> group(BooleanSupplier rows, Grouping grouping) {
-    int keyCount = grouping.keys().size();
-    UnaryOperator<Iterator<@Nullable Object[]>> aggregation =
-        input -> {
-          GroupTable table = new GroupTable(context, keyCount, grouping.aggregates());
-          input.forEachRemaining(table::add);
-          return table.finish();
-        };
-    Iterator<@Nullable Object[]> input = evaluator.project(rows, grouping.getInputs(), keyCount);
-    return ScanOrder.canStream(grouping, plan)
-        ? TupleOrder.createAscending(1).mapRuns(input, aggregation)
-        : aggregation.apply(input);
+    BooleanSupplier groups =
+        new GroupedRows(plan, evaluator, context).open(findSourceGrouping(), this::openJoinedRows);
+    return evaluator.project(groups, query.getTupleExpressions(), plan.sortKeys().size());
   }
 
   private Iterator<@Nullable Object[]> sort(Iterator<@Nullable Object[]> tuples, TupleOrder order) {
@@ -571,19 +449,5 @@ final class Pipeline {
         return endOfData();
       }
     };
-  }
-
-  private long evaluateRowCount(String clause, Expression expression, long defaultCount) {
-    long count =
-        Interpreter.evaluate(expression, evaluator.values()) instanceof Long value
-            ? value
-            : defaultCount;
-    if (count < 0) {
-      throw new StatementException(
-          ErrorCode.INVALID_QUERY,
-          clause.equals("LIMIT") ? SqlState.INVALID_LIMIT : SqlState.INVALID_OFFSET,
-          clause + " must not be negative, but is " + count);
-    }
-    return count;
   }
 }
