@@ -115,7 +115,8 @@ final class IndexPlanner {
     return view.fields().stream()
         .filter(
             field ->
-                rowCount >= RowMatcher.MIN_SCAN_ROWS
+                field.type().isText()
+                    && rowCount >= RowMatcher.MIN_SCAN_ROWS
                     && schema.supports(field, FieldFilter.Operator.TEXT))
         .map(field -> new SegmentLayout.TextIndexLayout(field.index(), TextIndex.ANALYZER_VERSION))
         .toList();
