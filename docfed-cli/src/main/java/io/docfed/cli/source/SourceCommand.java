@@ -42,7 +42,7 @@ public final class SourceCommand {
       @Option(
               names = "--table",
               paramLabel = "NAME",
-              description = "The header's table. Default: the one that most others depend on.")
+              description = "The header's table. Default: the likeliest, by its keys and columns.")
           @Nullable String table)
       throws IOException {
     Optional<String> problem = Endpoint.findUrlProblem(url);

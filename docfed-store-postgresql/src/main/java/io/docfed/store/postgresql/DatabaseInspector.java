@@ -2,48 +2,39 @@ package io.docfed.store.postgresql;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.DataType;
+import io.docfed.store.postgresql.InspectedTable.ForeignKey;
+import io.docfed.store.postgresql.InspectedTable.UniqueKey;
 import io.docfed.store.postgresql.table.CatalogColumn;
 import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Drafts a federation file from a database's catalog. {@link TypeProposal} chooses the types.
  *
- * <p>One table is the header. A table that refers to its key, and is unique on that reference and
- * one more column, is a collection. A column that starts an index gets the filters that it serves.
+ * <p>One table is the header, which {@link HeaderRanking} chooses. A table that refers to its key,
+ * and is unique on that reference and one more column, is a collection. A column that starts an
+ * index gets the filters that it serves.
  */
 public final class DatabaseInspector {
-  private static final String TABLE_QUERY =
-      """
-      SELECT CASE WHEN pg_table_is_visible(c.oid) THEN '' ELSE nspname || '.' END || relname
-      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE relkind IN ('r', 'p') AND NOT relispartition AND has_schema_privilege(n.oid, 'USAGE')
-        AND nspname !~ '^(pg_|information_schema$|docfed$)'
-      ORDER BY (SELECT count(*) FROM pg_constraint WHERE confrelid = c.oid AND conkey[1] = ANY(
-        SELECT unnest(indkey) FROM pg_index WHERE indrelid = conrelid AND indisunique)) DESC, 1""";
-  private static final String REFERENCE_QUERY =
-      """
-      SELECT a.attname, target.attname
-      FROM pg_constraint JOIN pg_attribute a ON a.attrelid = conrelid AND a.attnum = ANY(conkey)
-        JOIN pg_attribute target ON target.attrelid = confrelid
-          AND target.attnum = confkey[array_position(conkey, a.attnum)]
-      WHERE conrelid = {} AND confrelid = {} ORDER BY cardinality(conkey), a.attnum""";
-
-  /** A column of a foreign key, and the header's column that it refers to. */
-  private record Reference(String columnName, String targetName) {}
+  private static final int MAX_NAME_LENGTH = 60;
+  private static final int MAX_LISTED_TABLES = 5;
 
   /**
    * A federation file as nested maps and lists.
@@ -52,10 +43,17 @@ public final class DatabaseInspector {
    */
   public record Draft(Map<String, Object> federation, List<String> notes) {}
 
+  private record Header(InspectedTable table, CatalogColumn identity) {}
+
   private final Connection connection;
   private final List<String> notes = new ArrayList<>();
   private final Map<String, Object> mappings = new LinkedHashMap<>();
   private final Map<String, List<String>> filters = new LinkedHashMap<>();
+
+  private String identityName = "";
+
+  /** The columns of local times, with their tables. */
+  private final List<String> localTimeColumns = new ArrayList<>();
 
   private DatabaseInspector(Connection connection) {
     this.connection = connection;
@@ -64,7 +62,7 @@ public final class DatabaseInspector {
   /**
    * Returns a draft with one read-only source.
    *
-   * @param headerName the header's table, or null for the one that most tables depend on
+   * @param headerName the header's table, or null for the likeliest
    * @param storeOptions how the source reaches the database
    */
   public static Draft inspect(
@@ -79,43 +77,49 @@ public final class DatabaseInspector {
 
   private Draft draftFederation(@Nullable String requestedName, Map<String, Object> storeOptions)
       throws SQLException {
-    Map<String, CatalogTable> tables = new LinkedHashMap<>();
-    for (String name : Sql.of(TABLE_QUERY).queryStrings(connection)) {
-      Optional.ofNullable(CatalogTable.find(connection, name))
-          .ifPresent(table -> tables.put(name, table));
-    }
-    List<String> candidates =
-        tables.keySet().stream()
-            .filter(name -> findIdentity(Objects.requireNonNull(tables.get(name))).isPresent())
-            .toList();
-    String headerName =
-        requestedName == null && !candidates.isEmpty() ? candidates.getFirst() : requestedName;
-    if (headerName == null || !candidates.contains(headerName)) {
-      throw new DocfedException(
-          ErrorCode.INVALID_REQUEST,
-          "the header needs a table with a unique integer, text or uuid column; those are "
-              + candidates);
-    }
-    CatalogTable header = Objects.requireNonNull(tables.remove(headerName));
-    CatalogColumn identity = findIdentity(header).orElseThrow();
-    Map<String, String> fields = draftFragment(headerName, header, identity.name(), null);
+    List<InspectedTable> tables = InspectedTable.listAll(connection);
+    Header chosen = chooseHeader(tables, requestedName);
+    InspectedTable header = chosen.table();
+    CatalogColumn identity = chosen.identity();
+    String documentName = toGlobalName(header.name());
+    identityName = toGlobalName(identity.name());
+    Map<String, String> fields = draftFragment(documentName, header, identity.name(), null);
+    Set<String> usedNames = new HashSet<>(fields.keySet());
+    usedNames.addAll(List.of(documentName, identityName));
     Map<String, Object> collections = new LinkedHashMap<>();
-    for (Map.Entry<String, CatalogTable> entry : tables.entrySet()) {
-      draftCollection(entry.getKey(), entry.getValue(), header, identity, collections);
+    for (InspectedTable table : tables) {
+      UniqueKey key = table.name().equals(header.name()) ? null : findItemKey(table, chosen);
+      if (key != null) {
+        String name = reserveName(toGlobalName(table.name()), usedNames);
+        collections.put(
+            name,
+            draftFragment(
+                name,
+                table,
+                key.columnNames().getFirst(),
+                table.getColumn(key.columnNames().getLast())));
+      }
     }
 
     Map<String, Object> options = new LinkedHashMap<>(storeOptions);
+    if (!localTimeColumns.isEmpty()) {
+      options.put("time_zone", readTimeZone());
+      notes.add(
+          "time_zone is the database's default. Check that it is the zone of: "
+              + String.join(", ", localTimeColumns)
+              + ".");
+    }
     options.put("mapping", mappings);
     Map<String, Object> capabilities = new LinkedHashMap<>(filters);
     capabilities.put("count", true);
     capabilities.put("aggregates", true);
-    List<String> selected = new ArrayList<>(List.of(toGlobalName(identity.name())));
+    List<String> selected = new ArrayList<>(List.of(identityName));
     selected.addAll(fields.keySet());
     selected.addAll(collections.keySet());
     Map<String, Object> source =
         ImmutableMap.of(
             "view",
-            "SELECT " + String.join(", ", selected) + " FROM " + toGlobalName(headerName),
+            "SELECT " + String.join(", ", selected) + " FROM " + documentName,
             "read_only",
             true,
             "capabilities",
@@ -124,9 +128,9 @@ public final class DatabaseInspector {
             ImmutableMap.of("type", PostgresStoreProvider.TYPE, "options", options));
     return new Draft(
         ImmutableMap.of(
-            "document", toGlobalName(headerName),
+            "document", documentName,
             "identity",
-                Map.of(toGlobalName(identity.name()), identity.isInteger() ? "BIGINT" : "VARCHAR"),
+                Map.of(identityName, String.valueOf(TypeProposal.findIdentityType(identity))),
             "fields", fields,
             "collections", collections,
             "sources",
@@ -134,79 +138,141 @@ public final class DatabaseInspector {
         notes);
   }
 
-  private static Optional<CatalogColumn> findIdentity(CatalogTable table) {
-    return listUniqueKeys(table, 1)
-        .map(names -> Objects.requireNonNull(table.columns().get(names.getFirst())))
-        .filter(column -> column.isInteger() || column.hasType("text", "varchar", "bpchar", "uuid"))
-        .findFirst();
+  /** Returns UTC for a zone that only PostgreSQL knows. */
+  private String readTimeZone() throws SQLException {
+    String zone = Sql.of("SHOW TimeZone").queryStrings(connection).getFirst();
+    return ZoneId.getAvailableZoneIds().contains(zone) ? zone : "UTC";
   }
 
-  private static Stream<List<String>> listUniqueKeys(CatalogTable table, int columnCount) {
-    return table.indexes().stream()
-        .filter(index -> index.isUnique() && !index.isPartial())
-        .map(CatalogTable.Index::columnNames)
-        .filter(names -> names.size() == columnCount && !names.contains(""));
-  }
-
-  private void draftCollection(
-      String name,
-      CatalogTable table,
-      CatalogTable header,
-      CatalogColumn identity,
-      Map<String, Object> collections)
+  private Header chooseHeader(List<InspectedTable> tables, @Nullable String requestedName)
       throws SQLException {
-    List<Reference> references =
-        Sql.of(
-                REFERENCE_QUERY,
-                Sql.bind(table.sqlName(), "regclass"),
-                Sql.bind(header.sqlName(), "regclass"))
-            .queryRows(connection, row -> new Reference(row.getString(1), row.getString(2)));
+    List<InspectedTable> candidates =
+        HeaderRanking.rankTables(tables).stream().filter(DatabaseInspector::hasFields).toList();
+    List<String> names = new ArrayList<>(Lists.transform(candidates, InspectedTable::name));
+    for (InspectedTable table : candidates) {
+      if (requestedName != null && !requestedName.equals(table.name())) {
+        continue;
+      }
+      UniqueKey key = findUniqueKey(table, table.listIdentities());
+      names.remove(table.name());
+      if (key != null) {
+        if (requestedName == null && !names.isEmpty()) {
+          notes.add(
+              "Took table %s for the document. --table chooses another, such as: %s."
+                  .formatted(
+                      table.name(), String.join(", ", Iterables.limit(names, MAX_LISTED_TABLES))));
+        }
+        return new Header(table, table.getColumn(key.columnNames().getFirst()));
+      }
+    }
+    throw new DocfedException(
+        ErrorCode.INVALID_REQUEST,
+        "the header needs a table with a unique integer, text or uuid column, and one more column; those are "
+            + names);
+  }
+
+  private static boolean hasFields(InspectedTable table) {
+    return table.catalog().columns().values().stream().filter(TypeProposal::supportsColumn).count()
+        > 1;
+  }
+
+  /** Returns the first key that an index enforces or that no two rows share. */
+  private @Nullable UniqueKey findUniqueKey(InspectedTable table, List<UniqueKey> keys)
+      throws SQLException {
+    for (UniqueKey key : keys) {
+      if (key.isEnforced()) {
+        return key;
+      }
+      Boolean isUnique = table.scanIsUnique(connection, key);
+      if (isUnique == null || isUnique) {
+        notes.add(
+            "No index keeps %s unique in all of %s. %s"
+                .formatted(
+                    key.columnNames(),
+                    table.name(),
+                    isUnique == null
+                        ? "Test it with config check --values."
+                        : "No two rows share it now."));
+        return key;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the reference to the document and the item's key, or null if the table is left out. */
+  private @Nullable UniqueKey findItemKey(InspectedTable table, Header header) throws SQLException {
+    String identity = header.identity().name();
+    String headerName = header.table().catalog().sqlName();
+    List<ForeignKey> foreignKeys = table.listForeignKeysTo(header.table());
+    List<ForeignKey> references =
+        foreignKeys.stream().filter(key -> key.targetColumnNames().contains(identity)).toList();
+    if (HeaderRanking.isAuditTable(table)) {
+      return omitTable(table, "it seems to be an audit table");
+    }
+    if (references.isEmpty() && !foreignKeys.isEmpty()) {
+      return omitTable(
+          table,
+          "it refers to %s.%s, and the identity is %s"
+              .formatted(
+                  headerName, foreignKeys.getFirst().targetColumnNames().getFirst(), identity));
+    }
     List<String> candidates =
         references.stream()
-            .filter(candidate -> candidate.targetName().equals(identity.name()))
-            .map(Reference::columnName)
+            .map(key -> key.columnNames().get(key.targetColumnNames().indexOf(identity)))
             .distinct()
             .toList();
-    if (candidates.isEmpty() && !references.isEmpty()) {
-      notes.add(
-          "Left out table %s: it refers to %s.%s, and the identity is %s."
-              .formatted(
-                  name, header.sqlName(), references.getFirst().targetName(), identity.name()));
-      return;
-    }
-    String reference = candidates.isEmpty() ? identity.name() : candidates.getFirst();
-    // An item's key is the rest of a key that includes the reference, or else a key of its own.
-    Optional<CatalogColumn> key =
-        Stream.concat(
-                listUniqueKeys(table, 2).filter(names -> names.contains(reference)),
-                listUniqueKeys(table, 1))
-            .flatMap(List::stream)
-            .filter(column -> !column.equals(reference))
-            .map(column -> Objects.requireNonNull(table.columns().get(column)))
-            .filter(TypeProposal::supportsColumn)
-            .findFirst();
+    String reference = candidates.isEmpty() ? identity : candidates.getFirst();
     // Without a foreign key, a unique column of the identity's name is the table's own id.
     boolean isOwnId =
         candidates.isEmpty()
-            && listUniqueKeys(table, 1).anyMatch(names -> names.contains(reference));
-    if (!table.columns().containsKey(reference) || key.isEmpty() || isOwnId) {
-      notes.add(
-          "Left out table %s: it has no reference to %s with a key for its items."
-              .formatted(name, header.sqlName()));
-    } else {
-      if (candidates.size() != 1) {
-        notes.add(
-            "Check that %s.%s is the document's id: the table has %d foreign keys to %s."
-                .formatted(name, reference, candidates.size(), header.sqlName()));
-      }
-      collections.put(toGlobalName(name), draftFragment(name, table, reference, key.get()));
+            && table.keys().stream()
+                .anyMatch(key -> key.isEnforced() && key.columnNames().equals(List.of(reference)));
+    UniqueKey key =
+        isOwnId || !table.catalog().columns().containsKey(reference)
+            ? null
+            : findUniqueKey(
+                table,
+                table
+                    .listItemKeys(
+                        reference,
+                        references.isEmpty() ? List.of() : references.getFirst().columnNames())
+                    .stream()
+                    .filter(
+                        pair ->
+                            TypeProposal.supportsKey(table.getColumn(pair.columnNames().getLast())))
+                    .toList());
+    if (key == null) {
+      return omitTable(table, "it has no reference to " + headerName + " with a key for its items");
     }
+    if (candidates.size() != 1) {
+      notes.add(
+          "Check that %s.%s is the document's id: the table has %d foreign keys to %s."
+              .formatted(table.name(), reference, candidates.size(), headerName));
+    }
+    return key;
+  }
+
+  private @Nullable UniqueKey omitTable(InspectedTable table, String reason) {
+    notes.add("Left out table %s: %s.".formatted(table.name(), reason));
+    return null;
+  }
+
+  /** Appends a number to a name that is used already, and adds the result to usedNames. */
+  private static String reserveName(String name, Set<String> usedNames) {
+    String unique = name;
+    for (int number = 2; !usedNames.add(unique); number++) {
+      unique = name + "_" + number;
+    }
+    return unique;
   }
 
   /** Returns the type of each field, and records the fragment's mapping and filters. */
   private Map<String, String> draftFragment(
-      String name, CatalogTable table, String identity, @Nullable CatalogColumn key)
+      String fragmentName, InspectedTable inspected, String identity, @Nullable CatalogColumn key)
       throws SQLException {
+    String name = inspected.name();
+    CatalogTable table = inspected.catalog();
+    Set<String> usedNames = new HashSet<>(Set.of(identityName));
     Map<String, TypeProposal> proposals = TypeProposal.proposeTypes(connection, table);
     List<TriggerAssignment> assignments = TriggerAssignment.listAll(connection, table);
     Map<String, String> types = new LinkedHashMap<>();
@@ -216,15 +282,16 @@ public final class DatabaseInspector {
             .distinct()
             .toList()) {
       TypeProposal proposal = proposals.get(column.name());
-      String field = toGlobalName(column.name());
+
       if (column.name().equals(identity)) {
         continue;
       }
-      if (proposal == null || types.containsKey(field)) {
+      if (proposal == null) {
         notes.add(
             "Left out column %s.%s of type %s.".formatted(name, column.name(), column.sqlType()));
         continue;
       }
+      String field = reserveName(toGlobalName(column.name()), usedNames);
       boolean nullable = column.nullable() && !column.equals(key);
       types.put(field, proposal.type() + (nullable ? "?" : ""));
       if (!field.equals(column.name())) {
@@ -235,16 +302,17 @@ public final class DatabaseInspector {
           .filter(assignment -> assignment.columnName().equals(column.name()))
           .forEach(
               assignment -> notes.add("Without read_only, " + assignment.describeProblem() + "."));
-      if (table.isIndexed(column.name()) && !proposal.isFallback()) {
+      if (table.isIndexed(column.name())
+          && !proposal.isFallback()
+          && !proposal.type().isStructured()) {
         addFilters(
-            key == null ? field : toGlobalName(name) + "." + field,
+            key == null ? field : fragmentName + "." + field,
             proposal.type(),
             key == null && !nullable);
       }
     }
     mappings.put(
-        toGlobalName(name),
-        ImmutableMap.of("name", name, "identity", identity, "fields", columnNames));
+        fragmentName, ImmutableMap.of("name", name, "identity", identity, "fields", columnNames));
     return types;
   }
 
@@ -252,26 +320,26 @@ public final class DatabaseInspector {
     if (proposal.note() != null) {
       notes.add("Column %s.%s %s.".formatted(tableName, column.name(), proposal.note()));
     }
-    if (column.hasType("timestamp") && !proposal.isFallback()) {
-      notes.add(
-          "Set store.options.time_zone to the zone of %s.%s, such as UTC."
-              .formatted(tableName, column.name()));
+    if (Objects.requireNonNullElse(column.element(), column).hasType("timestamp")
+        && !proposal.isFallback()) {
+      localTimeColumns.add(tableName + "." + column.name());
     }
   }
 
   private void addFilters(String field, DataType type, boolean isRequiredHeaderField) {
     List<String> kinds = new ArrayList<>(List.of("equality", type.isText() ? "prefix" : "range"));
-    if (isRequiredHeaderField && !type.isText()) {
+    if (isRequiredHeaderField && !type.isText() && !type.isFloatingPoint()) {
       kinds.add("top_k");
     }
     kinds.forEach(kind -> filters.computeIfAbsent(kind, _ -> new ArrayList<>()).add(field));
   }
 
   /** Converts a name such as {@code Sales.OrderLines} to {@code sales_order_lines}. */
-  private static String toGlobalName(String name) {
+  static String toGlobalName(String name) {
     String converted =
         Ascii.toLowerCase(name.replaceAll("([a-z0-9])([A-Z])", "$1_$2"))
             .replaceAll("[^a-z0-9]+", "_");
-    return converted.matches("[a-z].*") ? converted : "x" + converted;
+    return Ascii.truncate(
+        converted.matches("[a-z].*") ? converted : "x" + converted, MAX_NAME_LENGTH, "");
   }
 }

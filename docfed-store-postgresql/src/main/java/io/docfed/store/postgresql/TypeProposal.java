@@ -37,10 +37,42 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
 
   /** Returns whether the column gets a proposal. */
   static boolean supportsColumn(CatalogColumn column) {
-    return isNumber(column) || isTime(column) || findExactType(column) != null;
+    return isNumber(column)
+        || isTime(column)
+        || findExactType(column) != null
+        || findArrayType(column) != null;
   }
 
-  /** Returns the proposals by column name. Scans the table if it has numbers or times. */
+  /** Returns whether the column's proposal can be the key of a collection. */
+  static boolean supportsKey(CatalogColumn column) {
+    DataType type = findExactType(column);
+    return type == null ? isNumber(column) || isTime(column) : type.hasStoredEquality();
+  }
+
+  /** Returns null if the column cannot hold a document's identity. */
+  static @Nullable DataType findIdentityType(CatalogColumn column) {
+    if (column.hasType("text", "varchar", "bpchar", "uuid")) {
+      return DataType.VARCHAR;
+    }
+    boolean isWholeNumeric =
+        column.hasType("numeric") && column.modifier() >= 0 && column.getScale() == 0;
+    return column.isInteger() || isWholeNumeric ? DataType.BIGINT : null;
+  }
+
+  /** Returns null unless the column is an array whose elements' definition gives them a type. */
+  private static @Nullable DataType findArrayType(CatalogColumn column) {
+    CatalogColumn element = column.element();
+    if (element == null) {
+      return null;
+    }
+    DataType type =
+        element.hasType("numeric") || isTime(element)
+            ? findDeclaredType(element)
+            : findExactType(element);
+    return type == null || type.isStructured() ? null : DataType.storedArrayOf(type);
+  }
+
+  /** Returns the proposals by column name. Scans the table if it has numbers, times or arrays. */
   static Map<String, TypeProposal> proposeTypes(Connection connection, CatalogTable table)
       throws SQLException {
     Map<String, TypeProposal> proposals = new HashMap<>();
@@ -53,7 +85,7 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
         scanned.add(column);
       }
     }
-    List<Extent> extents = scanned.isEmpty() ? List.of() : tryScan(connection, table, scanned);
+    List<Extent> extents = scanned.isEmpty() ? List.of() : scanExtents(connection, table, scanned);
     for (int i = 0; i < scanned.size(); i++) {
       CatalogColumn column = scanned.get(i);
       proposals.put(column.name(), proposeType(column, extents == null ? null : extents.get(i)));
@@ -66,13 +98,15 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
       case "bool" -> DataType.BOOLEAN;
       case "int2", "int4" -> DataType.INTEGER;
       case "int8" -> DataType.BIGINT;
+      case "float4", "float8" -> DataType.DOUBLE;
+      case "json", "jsonb" -> DataType.JSON;
       case "text", "varchar", "bpchar", "citext", "uuid" -> DataType.VARCHAR;
       default -> column.enumLabels().isEmpty() ? null : DataType.VARCHAR;
     };
   }
 
   private static boolean isNumber(CatalogColumn column) {
-    return column.hasType("numeric", "float4", "float8");
+    return column.hasType("numeric", "money");
   }
 
   private static boolean isTime(CatalogColumn column) {
@@ -81,6 +115,9 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
 
   /** Returns the type of all ordinary values that the column's definition allows, if one has. */
   private static @Nullable DataType findDeclaredType(CatalogColumn column) {
+    if (column.element() != null) {
+      return findArrayType(column);
+    }
     if (isTime(column)) {
       return column.hasType("date") ? DataType.DATE : DataType.TIMESTAMP;
     }
@@ -97,11 +134,18 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
   private static TypeProposal proposeType(CatalogColumn column, @Nullable Extent extent) {
     DataType declared = findDeclaredType(column);
     if (extent != null && extent.hasOutlier()) {
-      return createFallback("has an infinite, undefined or out-of-range value");
+      return createFallback(
+          column.element() == null
+              ? "has an infinite, undefined or out-of-range value"
+              : "has an array with several dimensions, another first index than 1, or such an element as NaN or infinity");
     }
     if (declared != null) {
       return new TypeProposal(
           declared, extent == null ? "was not scanned for NaN or infinite values" : null, false);
+    }
+    if (column.hasType("money")
+        && (extent == null || extent.integerDigitCount() + column.getScale() <= MAX_PRECISION)) {
+      return new TypeProposal(DataType.decimal(MAX_PRECISION, column.getScale()), null, false);
     }
     if (extent == null) {
       return createFallback(
@@ -122,22 +166,27 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
     return new TypeProposal(DataType.VARCHAR, reason + ", so its field is text", true);
   }
 
-  /**
-   * Returns null if the scan exceeds its timeout, the role may not read the columns, or a float is
-   * infinite on PostgreSQL 13.
-   */
-  private static @Nullable List<Extent> tryScan(
+  private static @Nullable List<Extent> scanExtents(
       Connection connection, CatalogTable table, List<CatalogColumn> columns) throws SQLException {
+    List<List<Extent>> rows =
+        tryScan(
+            connection,
+            Sql.of(
+                "SELECT {} FROM {} t",
+                Sql.join(", ", columns.stream().map(TypeProposal::selectExtent).toList()),
+                table.sqlName()),
+            row -> readExtents(row, columns.size()));
+    return rows == null ? null : rows.getFirst();
+  }
+
+  /** Returns null if the query exceeds its timeout, or the role may not read the columns. */
+  static <T> @Nullable List<T> tryScan(Connection connection, Sql query, Sql.RowReader<T> reader)
+      throws SQLException {
     Sql.of("SET statement_timeout = '{}s'", SCAN_TIMEOUT_SECONDS).execute(connection);
     try {
-      return Sql.of(
-              "SELECT {} FROM {} t",
-              Sql.join(", ", columns.stream().map(TypeProposal::selectExtent).toList()),
-              table.sqlName())
-          .queryRows(connection, row -> readExtents(row, columns.size()))
-          .getFirst();
+      return query.queryRows(connection, reader);
     } catch (SQLException e) {
-      if (List.of("57014", "42501", "0A000").contains(String.valueOf(e.getSQLState()))) {
+      if (List.of("57014", "42501").contains(String.valueOf(e.getSQLState()))) {
         return null;
       }
       throw e;
@@ -146,6 +195,19 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
 
   private static Sql selectExtent(CatalogColumn column) {
     String reference = "t." + Sql.quoteName(column.name());
+    CatalogColumn element = column.element();
+    if (element != null) {
+      String outlier =
+          isTime(element)
+              ? "'0001-01-01 00:00Z' > ANY(%1$s) OR '10000-01-01 00:00Z' <= ANY(%1$s)"
+              : element.hasType("numeric") ? "'NaN' = ANY(%1$s)" : "false";
+      return Sql.of(
+          "{}",
+          ("ARRAY[bool_or(array_ndims(%1$s) > 1 OR array_lower(%1$s, 1) <> 1 OR "
+                  + outlier
+                  + ")::int, 0, 0]")
+              .formatted(reference));
+    }
     if (isTime(column)) {
       return Sql.of(
           "ARRAY[(min({}) < '0001-01-01 00:00Z' OR max({}) >= '10000-01-01 00:00Z')::int, 0, 0]",

@@ -10,11 +10,14 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The federation that is drafted from a database. */
 class DatabaseInspectorTest extends ReadOnlyFixture {
@@ -72,10 +75,18 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
           numeric         | 123456789012345678            | DECIMAL(18,0)
           numeric         | 1.5                           | DECIMAL(18,6)
           numeric(5, 2)   | 1.5, 'NaN'                    | VARCHAR
-          real            | 12345.678, 1e-9               | DECIMAL(18,9)
-          float8          | 0.30000000000000004           | DECIMAL(18,17)
-          float8          | 1e300                         | VARCHAR
-          float8          | 1, '-Infinity'                | VARCHAR
+          real            | 12345.678, 1e-9               | DOUBLE
+          float8          | 0.30000000000000004, 1e300    | DOUBLE
+          float8          | 1, '-Infinity'                | DOUBLE
+          money           | 12.5, -3                      | DECIMAL(18,2)
+          money           | 92233720368547758.07          | VARCHAR
+          json            | '[1]', 'null'                 | JSON
+          numeric(5, 2)[] | '{1.5}', '{NULL}'             | DECIMAL(5,2)[]
+          numeric(5, 2)[] | '{NaN}'                       | VARCHAR
+          text[]          | '{a}', '{}'                   | VARCHAR[]
+          integer[]       | '{{1}}'                       | VARCHAR
+          timestamp[]     | '{2026-01-01}'                | TIMESTAMP[]
+          date[]          | '{infinity}'                  | VARCHAR
           date            | '0001-01-01', '9999-12-31'    | DATE
           date            | '2026-01-01', 'infinity'      | VARCHAR
           timestamptz     | '9999-12-31 23:59:59.999999Z' | TIMESTAMP
@@ -125,6 +136,66 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
         .anyMatch(note -> note.startsWith("Left out table items") && note.contains("number"))
         .anyMatch(note -> note.startsWith("Left out table users"))
         .anyMatch(note -> note.startsWith("Check that remarks.id"));
+  }
+
+  static List<Arguments> listLegacyDatabases() {
+    return List.of(
+        Arguments.of(
+            "declarations id [goods n, seals seal_id]",
+            """
+            CREATE TABLE carriers (carrier_id serial PRIMARY KEY, name text NOT NULL);
+            CREATE TABLE declarations (id bigint GENERATED ALWAYS AS IDENTITY, lodged timestamp NOT NULL,
+              carrier_id int REFERENCES carriers, PRIMARY KEY (id, lodged)) PARTITION BY RANGE (lodged);
+            CREATE TABLE declarations_2026 PARTITION OF declarations FOR VALUES FROM ('2026-01-01') TO ('2027-01-01');
+            CREATE TABLE goods (decl bigint, lodged timestamp, n int, PRIMARY KEY (decl, lodged, n),
+              FOREIGN KEY (decl, lodged) REFERENCES declarations);
+            CREATE TABLE seals (seal_id int, decl bigint, lodged timestamp, PRIMARY KEY (seal_id, lodged),
+              FOREIGN KEY (decl, lodged) REFERENCES declarations) PARTITION BY RANGE (lodged);
+            INSERT INTO declarations (lodged) VALUES ('2026-02-01'), ('2026-02-01')"""),
+        Arguments.of(
+            "permits id [conditions id_2]",
+            """
+            CREATE TABLE countries (code char(2) PRIMARY KEY, name text);
+            CREATE TABLE traders (id int PRIMARY KEY, name text, country char(2) REFERENCES countries, seat char(2) REFERENCES countries);
+            CREATE TABLE offices (id int PRIMARY KEY, name text, country char(2) REFERENCES countries);
+            CREATE TABLE permits (id numeric(10) PRIMARY KEY, issued date, trader int REFERENCES traders, origin char(2) REFERENCES countries);
+            CREATE TABLE conditions (id int PRIMARY KEY, permit numeric(10) REFERENCES permits, "order" text);
+            CREATE TABLE audit_log (id bigserial PRIMARY KEY, permit numeric(10) REFERENCES permits, at timestamptz, who text, old jsonb, new jsonb);
+            CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit_log (permit) VALUES (NEW.id); RETURN NEW; END';
+            CREATE TRIGGER record_change AFTER UPDATE ON permits FOR EACH ROW EXECUTE FUNCTION record_change()"""),
+        Arguments.of(
+            "order order_no [status_3 n]",
+            """
+            CREATE TABLE a_change_log (id int PRIMARY KEY, order_no int, at date, who text, what text, why text);
+            CREATE TABLE codes (code text PRIMARY KEY, label text, rank int, is_active boolean);
+            CREATE TABLE "order" (order_no int PRIMARY KEY, status text, "Status" text, "from" text);
+            CREATE TABLE status (order_no int, n int, PRIMARY KEY (order_no, n))"""),
+        Arguments.of(
+            "entries entry_no []",
+            """
+            CREATE TABLE entries (entry_no int NOT NULL, day date);
+            CREATE TABLE entries_old (PRIMARY KEY (entry_no)) INHERITS (entries);
+            CREATE TABLE readings (station int, day date, low int, high int, PRIMARY KEY (station, day)) PARTITION BY RANGE (day);
+            CREATE TABLE all_readings PARTITION OF readings DEFAULT;
+            INSERT INTO readings VALUES (1, '2026-01-01'), (1, '2026-01-02')"""));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listLegacyDatabases")
+  void findsTheDocumentsOfALegacyDatabase(String expectedOutline, String tables)
+      throws IOException {
+    DatabaseInspector.Draft draft = inspect(SERVER.createDatabase(tables), null);
+    Federation federation =
+        FederationLoader.parse(JsonInput.MAPPER.writeValueAsString(draft.federation()));
+    Schema schema = federation.getSchema();
+    List<String> collections =
+        schema.getCollections().stream().map(items -> items + " " + items.getKeyField()).toList();
+    assertThat(schema.name() + " " + schema.identityName() + " " + collections)
+        .isEqualTo(expectedOutline);
+    assertThat(
+            new PostgresStoreProvider()
+                .checkSource(schema, federation.getShards().getFirst(), true))
+        .allMatch(warning -> warning.contains("index") || warning.contains("NOT NULL"));
   }
 
   private static DatabaseInspector.Draft inspect(String database, @Nullable String headerName)

@@ -14,8 +14,12 @@ abstract class ReadOnlyFixture {
   static TestSource createSource(String columnType, String fieldType, String values) {
     return new TestSource(
         SERVER,
-        "CREATE EXTENSION citext; CREATE TYPE level AS ENUM ('a', 'B', 'A'); CREATE TABLE orders (id serial PRIMARY KEY, v %s); INSERT INTO orders (v) SELECT unnest(ARRAY[%s]::%s[])"
-            .formatted(columnType, values, columnType),
+        "CREATE EXTENSION citext; CREATE TYPE level AS ENUM ('a', 'B', 'A'); CREATE TABLE orders (id serial PRIMARY KEY, v %s); INSERT INTO orders (v) %s"
+            .formatted(
+                columnType,
+                columnType.endsWith("[]")
+                    ? "VALUES (" + values.replace("', '", "'), ('") + ")"
+                    : "SELECT unnest(ARRAY[%s]::%s[])".formatted(values, columnType)),
         "identity: {id: BIGINT}, fields: {v: '%s'}".formatted(fieldType),
         "SELECT id, v FROM orders");
   }
