@@ -1,5 +1,6 @@
 package io.docfed.systemtests;
 
+import io.docfed.systemtests.fixture.ApiResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -141,6 +142,31 @@ class ViewClusterTest {
     assertThat(listSlices("all_dossiers")).isEqualTo(slices);
     assertThat(cluster.getPid("lab")).isEqualTo(sourcePid);
     assertCountIsAnsweredByViews();
+  }
+
+  @Test
+  @Order(4)
+  void addedFieldAndCollectionKeepTheSlices() throws Exception {
+    List<Path> slices = listSlices("all_dossiers");
+    List<Path> heldSlices = listSlices("held");
+    federation.withObject("/fields").put("risk", "INTEGER?");
+    federation.withObject("/collections/notes").put("number", "INTEGER");
+    for (JsonNode owner : federation.findParents("view")) {
+      String view = owner.get("view").asText();
+      ((ObjectNode) owner).put("view", view.replace("container_number,", "container_number, risk, notes,"));
+    }
+    ClusterFile.writeYaml(cluster.resolvePath("federation.yaml"), federation);
+
+    cluster.runUp().requireSuccess();
+
+    ApiClient client = cluster.createClient(0);
+    client.sendAmendment("dossiers", 3, Json.parse("{\"set\": {\"risk\": 7}, \"upsert\": {\"notes\": [{\"number\": 1}]}}")).requireSuccess();
+    ApiResponse answer = client.sendQuery("SELECT dossier_id FROM dossiers WHERE risk > 5");
+    assertThat(answer.getColumn("dossier_id")).containsExactly("3");
+    assertThat(answer.body().at("/stats/sources_contacted").toString()).doesNotContain("port-");
+    assertCountIsAnsweredByViews();
+    assertThat(listSlices("all_dossiers")).isEqualTo(slices);
+    assertThat(listSlices("held")).isEqualTo(heldSlices);
   }
 
   private static void assertCountIsAnsweredByViews() throws IOException {

@@ -221,7 +221,7 @@ public final class DefinitionPlanner {
       MaterializedView old = oldViews.get(view.name());
       if (old == null) {
         steps.add(COMPATIBLE, "add materialized view " + view);
-      } else if (!old.describeContent().equals(view.describeContent())) {
+      } else if (!old.content().canServe(view.content())) {
         steps.add(COMPATIBLE, "build materialized view " + view + " again");
       } else if (!readView(activeFile, view).equals(readView(file, view))) {
         steps.add(COMPATIBLE, "change the indexes or the placement of materialized view " + view);

@@ -1,5 +1,8 @@
 package io.docfed.model.catalog;
 
+import com.google.common.hash.Hashing;
+import io.docfed.model.io.Codecs;
+import java.util.Objects;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * derived source.
  *
  * @param schema the global schema, with the fields of the expressions and their aggregates appended
- *     to the header. Every global field keeps its index
+ *     to the header. Every global field keeps its index, and some unused positions follow those
  * @param source what a slice stores and indexes, over {@code schema}. Its header has {@code
  *     _version} and the fields that partition the header, and each collection has its key
  * @param filter the view holds every document with a row that matches this atom, or all documents
@@ -33,7 +36,7 @@ public record MaterializedView(
     List<StoredAggregate> aggregates,
     List<StoredExpression> expressions,
     List<Source> excludedPartitions,
-    Placement placement) {
+    Placement placement, ViewContent content) {
 
   /** A slice's store has positions between those of commits, for writes that belong to none. */
   public static final int POSITIONS_PER_COMMIT = 1024;
@@ -104,30 +107,17 @@ public record MaterializedView(
     return new Document(document.id(), rows);
   }
 
-  /** Returns a text that differs between two definitions unless they store the same rows. */
-  public String describeContent() {
-    List<String> parts = new ArrayList<>();
-    for (FragmentView view : source.views()) {
-      parts.add(
-          view.fragment().index()
-              + view.fields().stream()
-                  .map(field -> field.index() + ":" + field + ":" + field.type())
-                  .toList()
-                  .toString());
-    }
-    parts.add(filter == null ? "all" : describe(filter));
-    aggregates.forEach(
-        aggregate -> parts.add(aggregate.summedField() + " of " + describe(aggregate.items())));
-    expressions.forEach(expression -> parts.add(expression.terms().toString()));
-    parts.add("without " + excludedPartitions);
-    return String.join("; ", parts);
+  /** Returns a hash that differs between two definitions unless they store the same rows alike. */
+  public long hashContent() {
+    return Hashing.farmHashFingerprint64().hashBytes(Codecs.encode(content::write)).asLong();
   }
 
   /** Returns whether a slice that is open for this definition can serve {@code other} too. */
   public boolean hasSameStorage(MaterializedView other) {
-    return describeContent().equals(other.describeContent())
+    return content.canServe(other.content)
         && source.capabilities().equals(other.source.capabilities())
-        && source.store().equals(other.source.store())
+        && source.store().compositeIndexes().equals(other.source.store().compositeIndexes())
+        && Objects.equals(getOption(StoreConfig.DERIVE_INDEXES), other.getOption(StoreConfig.DERIVE_INDEXES))
         && Field.haveSameDefinitions(listStoredFields(), other.listStoredFields());
   }
 
@@ -135,19 +125,8 @@ public record MaterializedView(
     return source.views().stream().flatMap(view -> view.fields().stream()).toList();
   }
 
-  /** {@link FieldFilter#toString} abbreviates long lists. */
-  public static String describe(Atom atom) {
-    return atom.fragment()
-        + atom.filters().stream()
-            .map(
-                filter ->
-                    filter instanceof FieldFilter.In in
-                        ? in.values().stream()
-                            .map(value -> FieldFilter.In.of(in.field(), value))
-                            .toList()
-                        : filter)
-            .toList()
-            .toString();
+  private @Nullable Object getOption(String key) {
+    return source.store().options().get(key);
   }
 
   @Override

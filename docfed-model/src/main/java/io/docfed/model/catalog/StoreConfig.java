@@ -34,12 +34,18 @@ public record StoreConfig(
   public static final String DERIVE_INDEXES = "derive_indexes";
 
   /**
-   * Set only for the store of a materialized view, whose positions are finer than commit numbers.
-   * An imported document's {@code _version} is its position divided by this. The value is no
-   * scalar, so no federation file can set it.
+   * Set only for the store of a materialized view. The value is no scalar, so no federation file can
+   * set it.
+   *
+   * @param positionsPerCommit an imported document's {@code _version} is its position divided by this
+   * @param reservedFieldCount the positions of the header that no field has had yet
    */
-  public record PositionsPerCommit(int count) {
-    public static final String KEY = "positions_per_commit";
+  public record ViewOptions(int positionsPerCommit, int reservedFieldCount) {
+    public static final String KEY = "view";
+  }
+
+  public ViewOptions getViewOptions() {
+    return options.get(ViewOptions.KEY) instanceof ViewOptions view ? view : new ViewOptions(1, 0);
   }
 
   public static final StoreConfig EMBEDDED =

@@ -1,5 +1,6 @@
 package io.docfed.model.config;
 
+import io.docfed.model.catalog.ViewContent;
 import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the schema and the source that the slices of one materialized view store. */
 final class ViewBuilder {
+  /** Derived fields start at a multiple of this, so that an added field seldom moves them. */
+  private static final int DERIVED_FIELD_ALIGNMENT = 16;
+
   private final Federation federation;
   private final List<Source> uncopiedSources;
   private final List<Source> excludedPartitions;
@@ -41,6 +45,7 @@ final class ViewBuilder {
   private final Set<Field> prefixFields = new HashSet<>();
   private final Set<Field> textFields = new HashSet<>();
   private int headerWidth;
+ private int reservedFieldCount;
   private @Nullable Atom filter;
   private boolean derivesIndexes;
 
@@ -117,6 +122,10 @@ final class ViewBuilder {
   }
 
   private Field addDerivedField(String name, DataType type, boolean nullable) {
+    if (headerWidth == federation.getSchema().getHeader().rowWidth()) {
+      reservedFieldCount = Math.floorMod(-headerWidth, DERIVED_FIELD_ALIGNMENT);
+      headerWidth += reservedFieldCount;
+    }
     Field field = new Field(Schema.HEADER_INDEX, headerWidth++, name, type, nullable);
     headerFields.add(field);
     storedFields.add(field);
@@ -198,8 +207,7 @@ final class ViewBuilder {
             Map.of(
                 StoreConfig.DERIVE_INDEXES,
                 derivesIndexes,
-                StoreConfig.PositionsPerCommit.KEY,
-                new StoreConfig.PositionsPerCommit(MaterializedView.POSITIONS_PER_COMMIT)));
+                StoreConfig.ViewOptions.KEY, new StoreConfig.ViewOptions(MaterializedView.POSITIONS_PER_COMMIT, reservedFieldCount)));
     return new MaterializedView(
         name,
         new Schema(
@@ -212,8 +220,35 @@ final class ViewBuilder {
         filter,
         List.copyOf(aggregates),
         List.copyOf(expressions),
-        excludedPartitions,
-        placement);
+        excludedPartitions, placement, describeContent());
+  }
+
+  private ViewContent describeContent() {
+    List<String> parts = new ArrayList<>();
+    parts.add(filter == null ? "all" : ViewContent.describeAtom(filter));
+    for (StoredAggregate aggregate : aggregates) {
+      Field summed = aggregate.summedField();
+      parts.add(
+          "%s of %s at %d"
+              .formatted(
+                  summed == null ? "count" : ViewContent.formatPosition(summed) + " scale " + summed.type().scale(),
+                  ViewContent.describeAtom(aggregate.items()),
+                  aggregate.countField().index()));
+    }
+    expressions.forEach(expression -> parts.add(expression.terms() + " at " + expression.field().index()));
+    parts.add("without " + excludedPartitions);
+    Map<String, String> storage = new HashMap<>();
+    Set<String> ownerPositions = new HashSet<>();
+    for (Fragment fragment : federation.getSchema().fragments()) {
+      for (Field field : fragment.fields()) {
+        boolean isStored = storedFields.contains(field);
+        storage.put(ViewContent.formatPosition(field), isStored ? field.type().toString() : ViewContent.NOT_STORED);
+        if (isStored && federation.getGroup(field).sources().stream().anyMatch(source -> source.store().getProperties().hasExternalDatabase())) {
+          ownerPositions.add(ViewContent.formatPosition(field));
+        }
+      }
+    }
+    return new ViewContent(String.join("; ", parts), storage, ownerPositions);
   }
 
   /**

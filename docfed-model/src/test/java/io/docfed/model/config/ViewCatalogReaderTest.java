@@ -1,5 +1,6 @@
 package io.docfed.model.config;
 
+import io.docfed.model.catalog.ViewContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -130,16 +131,30 @@ class ViewCatalogReaderTest {
   }
 
   @Test
+  void contentFollowsFieldsThroughChangesOfTheSchema() {
+    String first = ORDERS + VIEWS.replace("fields: [code, items.kind]", "fields: [\"*\", items.kind]");
+    String widened = first.replace("  note: VARCHAR?", "  note: VARCHAR?\n  rank: INTEGER?").replace("code, tags FROM", "code, rank, tags FROM");
+    assertThat(parseContent(first).canServe(parseContent(widened))).as("an added field").isTrue();
+    assertThat(parseContent(widened.replace("\"*\"", "code")).canServe(parseContent(widened))).as("a field that was not stored").isFalse();
+    String moved = first.replace("kind: VARCHAR, price:", "kind: VARCHAR, cost: \"DECIMAL(18,2)?\", price:");
+    assertThat(parseContent(first).canServe(parseContent(moved))).as("another summed field with the same name").isFalse();
+  }
+
+  private static ViewContent parseContent(String text) {
+    return FederationLoader.parse(text).getMaterializedViews().getFirst().content();
+  }
+
+  @Test
   void describesEveryValueOfLongFilter() {
     String text =
         ORDERS
             + "materialized_views: {some: {fields: code, where: \"number IN (1,2,3,4,5,6,7,8,9,10,11)\"}}";
-    assertThat(FederationLoader.parse(text).getMaterializedViews().getFirst().describeContent())
+    assertThat(FederationLoader.parse(text).getMaterializedViews().getFirst().content())
         .isNotEqualTo(
             FederationLoader.parse(text.replace(",11", ",12"))
                 .getMaterializedViews()
                 .getFirst()
-                .describeContent());
+                .content());
   }
 
   @ParameterizedTest

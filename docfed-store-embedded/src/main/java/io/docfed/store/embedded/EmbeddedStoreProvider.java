@@ -40,7 +40,7 @@ public final class EmbeddedStoreProvider implements StoreProvider {
     Map<String, Object> options =
         Maps.filterValues(
             shard.source().store().options(),
-            value -> !(value instanceof StoreConfig.PositionsPerCommit));
+            value -> !(value instanceof StoreConfig.ViewOptions));
     if (!Set.of(StoreConfig.DERIVE_INDEXES).containsAll(options.keySet())
         || !(options.getOrDefault(StoreConfig.DERIVE_INDEXES, true) instanceof Boolean)) {
       throw new DocfedException(

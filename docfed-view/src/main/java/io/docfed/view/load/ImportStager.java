@@ -80,7 +80,7 @@ public final class ImportStager implements AutoCloseable {
   public void stageMessage(StagingMessage message) {
     Key key = new Key(message.importId(), message.viewName());
     StoredView view = views.get(message.viewName());
-    if (view == null || !view.getDefinition().describeContent().equals(message.content())) {
+    if (view == null || view.getDefinition().hashContent() != message.contentHash()) {
       throw createRefusal("this process has another definition of view " + message.viewName());
     }
     Session session =

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One part of an import's documents for one view in one process.
  *
- * @param content identifies the sender's definition of the view
+ * @param contentHash identifies the sender's definition of the view
  * @param range the messages together have every document of the view with an id in it
  * @param sequenceNumber counts from 0. A receiver that misses one refuses the rest
  * @param documents a chunk of a {@link DocumentEncoder}
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record StagingMessage(
     String importId,
     String viewName,
-    String content,
+    long contentHash,
     IdRange range,
     int sequenceNumber,
     byte[] documents,
@@ -31,7 +31,7 @@ public record StagingMessage(
   void write(ByteWriter output) {
     output.writeString(importId);
     output.writeString(viewName);
-    output.writeString(content);
+    output.writeSignedVarLong(contentHash);
     range.write(output);
     output.writeVarLong(sequenceNumber);
     output.writeByteArray(documents);
@@ -45,8 +45,7 @@ public record StagingMessage(
     return new StagingMessage(
         input.readString(),
         input.readString(),
-        input.readString(),
-        IdRange.read(input),
+        input.readSignedVarLong(), IdRange.read(input),
         input.readVarInt(),
         input.readByteArray(),
         input.readBoolean() ? IdList.read(input) : null);

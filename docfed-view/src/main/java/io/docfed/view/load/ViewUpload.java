@@ -110,7 +110,7 @@ public final class ViewUpload {
         new StagingMessage(
             importId,
             view.name(),
-            view.describeContent(),
+            view.hashContent(),
             range,
             sequenceNumber++,
             chunk,

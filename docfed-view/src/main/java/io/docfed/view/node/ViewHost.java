@@ -385,11 +385,13 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     for (StoredView earlier : previous.views.values()) {
       MaterializedView definition = earlier.getDefinition();
       StoredView view = views.get(definition.name());
-      if (view == null
-          || !view.getDefinition().describeContent().equals(definition.describeContent())) {
+      if (view == null || !definition.content().canServe(view.getDefinition().content())) {
         earlier.listSlices().forEach(slice -> slice.discard("its view was changed or removed"));
-      } else if (view.getDefinition().hasSameStorage(definition)) {
-        earlier.listSlices().forEach(view::addSlice);
+      } else if (definition.hasSameStorage(view.getDefinition())) {
+        for (Slice slice : earlier.listSlices()) {
+          slice.runOrDiscard(() -> slice.adoptDefinition(view.getDefinition()));
+          view.addSlice(slice);
+        }
       } else {
         reopenedViews.put(view, earlier);
       }
@@ -398,7 +400,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     previous.reopenedViews.values().forEach(StoredView::close);
   }
 
-  /** Opens the slices that get other indexes. The other views answer meanwhile. */
+  /** Opens the slices that get other fields or indexes. The other views answer meanwhile. */
   private void reopenSlices() {
     reopenedViews.forEach(
         (view, earlier) -> {

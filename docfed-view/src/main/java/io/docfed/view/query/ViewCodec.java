@@ -55,11 +55,7 @@ final class ViewCodec {
    */
   record Header(ViewReader.Request request, long definitionHash, boolean bulk) {}
 
-  static long hashDefinition(MaterializedView view) {
-    return Hashing.farmHashFingerprint64()
-        .hashString(view.describeContent(), StandardCharsets.UTF_8)
-        .asLong();
-  }
+  
 
   static byte[] encodeRequest(Header header, ViewOperation<?> operation) {
     ByteWriter output = new ByteWriter(256);

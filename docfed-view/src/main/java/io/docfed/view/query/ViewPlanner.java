@@ -59,7 +59,7 @@ public final class ViewPlanner implements ViewAccess {
     replicaGroups = new ReplicaGroups(directory);
     bounds = new ShardBounds(this, federation);
     evaluator = new ShardEvaluator(federation, reader);
-    definitionHashes = Maps.toMap(federation.getMaterializedViews(), ViewCodec::hashDefinition);
+    definitionHashes = Maps.toMap(federation.getMaterializedViews(), MaterializedView::hashContent);
     Fragment header = federation.getSchema().getHeader();
     List<Field> rootFields = federation.getRootGroup().fields();
     List<Field> partitioningFields =

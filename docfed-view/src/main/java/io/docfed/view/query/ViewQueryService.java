@@ -63,7 +63,7 @@ public final class ViewQueryService implements AutoCloseable {
     evaluator = new ShardEvaluator(federation, reader);
     for (MaterializedView view : federation.getMaterializedViews()) {
       definitionsByName.put(
-          view.name(), new Definition(view.schema(), ViewCodec.hashDefinition(view)));
+          view.name(), new Definition(view.schema(), view.hashContent()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.docfed.view.storage;
 
+import io.docfed.model.catalog.ViewContent;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -59,7 +60,7 @@ public final class Slice implements AutoCloseable {
 
   private static final int SAMPLE_SIZE = 2048;
 
-  private final MaterializedView view;
+  
   private final Path directory;
   private final Executor deleter;
   private final Store store;
@@ -70,7 +71,8 @@ public final class Slice implements AutoCloseable {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   private final AtomicBoolean isClosed = new AtomicBoolean();
-  private volatile boolean isDiscarded;
+  private volatile MaterializedView view;
+ private volatile boolean isDiscarded;
   private volatile boolean isReleased;
   private volatile SliceDescriptor descriptor;
   private volatile SliceState state = new SliceState(LogPosition.START, 0, Map.of(), List.of());
@@ -106,7 +108,7 @@ public final class Slice implements AutoCloseable {
     try {
       slice.readState();
       slice.imports.deleteStoredImports();
-      slice.loadSummary();
+      
       slice.measureContent();
       return slice;
     } catch (RuntimeException e) {
@@ -126,29 +128,19 @@ public final class Slice implements AutoCloseable {
     descriptor = descriptor.narrowRange(SliceJournal.readRange(store));
     checkState(
         !getRange().isEmpty(), "the store in %s no longer covers the slice's range", directory);
-    Map<String, SliceState.Gap> gapsByKey = SliceJournal.readGapsByKey(store);
-    List<SliceState.Gap> gaps =
-        gapsByKey.values().stream().sorted(Comparator.comparingLong(SliceState.Gap::end)).toList();
-    // Before format 3, a gap's key had only its start.
-    Set<String> keysWithoutId =
-        Sets.difference(
-            gapsByKey.keySet(), Set.copyOf(Lists.transform(gaps, SliceJournal::formatGapKey)));
-    if (!keysWithoutId.isEmpty()) {
-      versions.writeJournal(
-          SliceJournal.createUpdate(savedPosition, gaps, List.copyOf(keysWithoutId)));
-    }
-    state = state.advance(savedPosition, versions.getPosition(), gaps);
+    state = state.advance(savedPosition, versions.getPosition(), SliceJournal.readGaps(store));
+    checkState(
+        SliceJournal.findContent(store) instanceof ViewContent content && content.canServe(view.content()),
+        "the store in %s was built for another definition, or by an earlier release",
+        directory);
+    summary = SliceSummary.readStored(store, view.schema().getHeader());
+    adoptDefinition(view);
   }
 
-  /** The slices of earlier releases have none, nor has one that crashed just after its build. */
-  private void loadSummary() {
-    SliceSummary loaded = SliceSummary.findStored(store, view.schema().getHeader());
-    if (loaded == null) {
-      loaded =
-          SummaryScan.createSummary(view, this::readLatest, IdRange.ALL, versions.getPosition());
-    }
-    summary = loaded;
-    versions.writeJournal(createUpdate(state.position(), List.of(), List.of()));
+  /** The slice's content must be able to serve the definition. No write may run meanwhile. */
+  public void adoptDefinition(MaterializedView definition) {
+    view = definition;
+    versions.writeJournal(SliceJournal.createContentUpdate(definition.content()));
   }
 
   public BulkLoad beginLoad() {
@@ -168,7 +160,10 @@ public final class Slice implements AutoCloseable {
         IMPORT_ID,
         createUpdate(position, gaps, List.of()));
     publishState(position, gaps);
-    loadSummary();
+    summary = SummaryScan.createSummary(view, this::readLatest, IdRange.ALL);
+    versions.writeJournal(createUpdate(position, List.of(), List.of()));
+    adoptDefinition(view);
+    store.sync();
     descriptor = new SliceDescriptor(range, descriptor.fingerprint());
     descriptor.save(directory);
     measureContent();

@@ -1,5 +1,7 @@
 package io.docfed.view.storage;
 
+import io.docfed.model.catalog.ViewContent;
+import java.util.Comparator;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class SliceJournal {
   private static final String POSITION_KEY = "view-position";
   private static final String RANGE_KEY = "view-range";
-  private static final String GAP_PREFIX = "view-gap/";
+  private static final String CONTENT_KEY = "view-content";
+ private static final String GAP_PREFIX = "view-gap/";
   private static final String IMPORT_PREFIX = "view-import/";
 
   private SliceJournal() {}
@@ -46,10 +49,19 @@ final class SliceJournal {
     return Objects.requireNonNullElse(findRecord(store, RANGE_KEY, IdRange::read), IdRange.ALL);
   }
 
-  static Map<String, SliceState.Gap> readGapsByKey(Store store) {
-    Map<String, SliceState.Gap> gaps = new HashMap<>();
-    store.scanJournal(
-        GAP_PREFIX, (key, value) -> gaps.put(key, SliceState.Gap.read(new ByteReader(value))));
+  static JournalUpdate createContentUpdate(ViewContent content) {
+    return new JournalUpdate(Map.of(CONTENT_KEY, Codecs.encode(content::write)), List.of());
+  }
+
+  static @Nullable ViewContent findContent(Store store) {
+    return findRecord(store, CONTENT_KEY, ViewContent::read);
+  }
+
+  /** Returns the gaps by ascending end. */
+  static List<SliceState.Gap> readGaps(Store store) {
+    List<SliceState.Gap> gaps = new ArrayList<>();
+    store.scanJournal(GAP_PREFIX, (_, value) -> gaps.add(SliceState.Gap.read(new ByteReader(value))));
+    gaps.sort(Comparator.comparingLong(SliceState.Gap::end));
     return gaps;
   }
 

@@ -27,9 +27,8 @@ record SliceReader(Slice slice, IdRange range, long version) implements PinnedSl
 
   @Override
   public SliceSummary getSummary() {
-    SliceSummary summary = slice.getSummary();
-    return version >= summary.getFirstVersion() ? summary : SliceSummary.UNKNOWN;
-  }
+    return slice.getSummary();
+ }
 
   @Override
   public <R> R execute(Subquery<R> subquery, Deadline deadline) {

@@ -1,5 +1,6 @@
 package io.docfed.view.storage;
 
+import io.docfed.model.catalog.ViewContent;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.docfed.commitlog.CommitLog;
@@ -15,13 +16,12 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Identifies what a view holds apart from the commits: its definition, and the rows that its
+ * Identifies what a view holds apart from the commits: its filter and expressions, and the rows that its
  * external databases began with. Adding, widening or removing a source changes those without a
  * commit. Thread-safe.
  */
 public final class ViewFingerprints {
-  /** Rebuilds the slices of earlier releases, which may have copied owners' rows wrongly. */
-  private static final String ORPHAN_ROWS_REVISION = "orphan-rows-2";
+  
 
   private record Entry(Map<String, byte[]> metadata, Map<String, Long> fingerprintsByView) {}
 
@@ -71,9 +71,9 @@ public final class ViewFingerprints {
   private Entry computeEntry(Map<String, byte[]> metadata) {
     Map<String, Long> fingerprints = new HashMap<>();
     for (MaterializedView view : federation.getMaterializedViews()) {
-      List<String> parts = new ArrayList<>(List.of(view.describeContent()));
+      List<String> parts = new ArrayList<>(List.of(view.content().derivation()));
       if (mayReadOrphanRows(federation, view)) {
-        parts.add(ORPHAN_ROWS_REVISION);
+        parts.add("with orphan rows");
       }
       listInputSources(federation, view).stream()
           .filter(source -> source.store().getProperties().hasExternalDatabase())
@@ -93,7 +93,7 @@ public final class ViewFingerprints {
   private String describeOwnerRows(Source source, Map<String, byte[]> metadata) {
     return source
         + source.views().stream()
-            .map(view -> MaterializedView.describe(new Atom(view.fragment(), view.selection())))
+            .map(view -> ViewContent.describeAtom(new Atom(view.fragment(), view.selection())))
             .filter(text -> !text.endsWith("[]"))
             .toList()
             .toString()

@@ -1,5 +1,6 @@
 package io.docfed.view.summary;
 
+import io.docfed.model.schema.Field;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.docfed.model.io.ByteReader;
@@ -18,7 +19,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A superset of the header values in every version of a slice from {@link #getFirstVersion} on: the
+ * A superset of the header values in every version of a slice: the
  * bounds of numbers, and a Bloom filter for each nearly unique field. It only grows. Its records in
  * the store's journal are written atomically with the headers that they describe.
  *
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SliceSummary {
   /** Excludes nothing. */
-  public static final SliceSummary UNKNOWN = new SliceSummary(0, HeaderBounds.UNBOUNDED, List.of());
+  public static final SliceSummary UNKNOWN = new SliceSummary(HeaderBounds.UNBOUNDED, List.of());
 
   private static final String ROOT_KEY = "view-summary";
   private static final String PAGE_PREFIX = "view-filter/";
@@ -34,20 +35,18 @@ public final class SliceSummary {
   /** A long addition releases the lock this often, for the follower. */
   private static final int HASHES_PER_LOCK = 4096;
 
-  private final long firstVersion;
+  
   private final List<KeyFilter> filters;
   private volatile HeaderBounds bounds;
   private boolean hasChangedBounds;
 
-  SliceSummary(long firstVersion, HeaderBounds bounds, List<KeyFilter> filters) {
-    this.firstVersion = firstVersion;
+  SliceSummary(HeaderBounds bounds, List<KeyFilter> filters) {
+    
     this.bounds = bounds;
     this.filters = filters;
   }
 
-  public long getFirstVersion() {
-    return firstVersion;
-  }
+  
 
   public HeaderBounds getBounds() {
     return bounds;
@@ -165,13 +164,12 @@ public final class SliceSummary {
     }
   }
 
-  /** Returns the summary in the store's journal, or null if an earlier release built the slice. */
-  public static @Nullable SliceSummary findStored(Store store, Fragment header) {
-    List<SliceSummary> roots = new ArrayList<>();
+  /** Reads the summary in the store's journal, without the filters of dropped fields. */
+ public static SliceSummary readStored(Store store, Fragment header) {
+
+  List<SliceSummary> roots = new ArrayList<>();
     store.scanJournal(ROOT_KEY, (_, value) -> roots.add(readRoot(new ByteReader(value), header)));
-    if (roots.isEmpty()) {
-      return null;
-    }
+    checkState(!roots.isEmpty(), "the store has no summary");
     for (KeyFilter filter : roots.getFirst().filters) {
       String prefix = formatPagePrefix(filter);
       int[] pageCount = {0};
@@ -194,7 +192,7 @@ public final class SliceSummary {
   private byte[] encodeRoot() {
     return Codecs.encode(
         output -> {
-          output.writeVarLong(firstVersion);
+          
           bounds.write(output);
           Codecs.writeList(
               output,
@@ -207,11 +205,16 @@ public final class SliceSummary {
   }
 
   private static SliceSummary readRoot(ByteReader input, Fragment header) {
-    return new SliceSummary(
-        input.readVarLong(),
-        HeaderBounds.read(input),
-        Codecs.readList(
-            input, _ -> new KeyFilter(header.getField(input.readVarInt()), input.readVarInt())));
+    HeaderBounds bounds = HeaderBounds.read(input);
+    List<KeyFilter> filters = new ArrayList<>();
+    for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
+      Field field = header.findField(input.readVarInt());
+      int pageCount = input.readVarInt();
+      if (field != null) {
+        filters.add(new KeyFilter(field, pageCount));
+      }
+    }
+    return new SliceSummary(bounds, filters);
   }
 
   private static String formatPagePrefix(KeyFilter filter) {

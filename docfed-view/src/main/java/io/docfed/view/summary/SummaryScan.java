@@ -42,9 +42,9 @@ public final class SummaryScan {
     unreadRange = range;
   }
 
-  /** Summarizes the documents in {@code range}, which the reader shows at {@code version}. */
+  
   public static SliceSummary createSummary(
-      MaterializedView view, Reader reader, IdRange range, long version) {
+      MaterializedView view, Reader reader, IdRange range) {
     List<Field> storedFields = view.source().views().getFirst().fields();
     List<KeyFilter> filters = new SummaryScan(view, reader, range).createFilters(storedFields);
     List<Field> fields =
@@ -68,7 +68,7 @@ public final class SummaryScan {
         }
       }
     }
-    SliceSummary summary = new SliceSummary(version, bounds, filters);
+    SliceSummary summary = new SliceSummary(bounds, filters);
     summary.markAllChanged();
     return summary;
   }

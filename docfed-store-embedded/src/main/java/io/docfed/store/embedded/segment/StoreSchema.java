@@ -19,11 +19,8 @@ public record StoreSchema(Schema schema, Source source) {
 
   /** Returns the {@code _version} of the documents that an import attaches at the position. */
   public long toCommitNumber(long position) {
-    return source.store().options().get(StoreConfig.PositionsPerCommit.KEY)
-            instanceof StoreConfig.PositionsPerCommit(int count)
-        ? position / count
-        : position;
-  }
+    return position / source.store().getViewOptions().positionsPerCommit();
+ }
 
   public int getFragmentCount() {
     return schema.fragmentIndexCount();
@@ -93,9 +90,10 @@ public record StoreSchema(Schema schema, Source source) {
     int fieldCount =
         schema.fragments().stream()
             .mapToInt(fragment -> fragment.rowWidth() - fragment.fields().size())
-            .sum();
-    return schema.hasDroppedParts()
-        ? " dropped=" + (schema.fragmentIndexCount() - schema.fragments().size()) + "," + fieldCount
+            .sum() - source.store().getViewOptions().reservedFieldCount();
+    return fieldCount > 0 || schema.fragmentIndexCount() > schema.fragments().size()
+
+  ? " dropped=" + (schema.fragmentIndexCount() - schema.fragments().size()) + "," + fieldCount
         : "";
   }
 }
