@@ -73,6 +73,10 @@ Both builds with the warm driver: 300,000 dossiers, 42 nodes on 20 shared cores,
 | before | 37, 100, 70 | 19, 21, 20 | 217, 138, 126 | 446, 1,929, 1,089 | 620, 3,338, 2,036 |
 | after | 30, 106, 42 | 27, 34, 32 | 1,698, 672, 1,099 | 132, 467, 182 | 195, 442, 306 |
 
+## View nodes
+
+Their slow start seldom began: the mediators drop a dead view node from their lists before a call to it fails. It now begins when a node reports that it has been ready for under 5 s, unless all its replicas have. A view node also ran up to 1,024 calls at once, among which its compiler threads got almost no CPU. It now runs three light calls for each core, and queues the others. Neither change was measured, and a shard's only replica still starts cold.
+
 ## What is left
 
 The write paths of the log, the sources and the view followers start cold, and so do the audit log, TLS and the PostgreSQL protocol. Views that are still being built when the mediator listens are missing.

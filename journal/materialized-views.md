@@ -85,7 +85,6 @@ Three suspects were removed afterwards, without a measurement of each: full coll
 
 - Coverage is by id range only. A slice is not built while one of its partitions is down.
 - Numeric ids are taken as uniform within each source shard, so clustered ids give uneven view shards. Slices are cut by count, and are not affected.
-- A new layout discards the slices that move, although their old owner could serve them until the copy is done.
 
 ## The resulting design
 
@@ -119,6 +118,6 @@ A replica is a set of *slices*. Each holds one id range of 1 to 4 million docume
 | A view node is down, paused or cut off | Its replica answers. Without one, the sources answer for its ids, once a silent node has timed out: after a second, or several on an oversubscribed machine |
 | An empty disk, or a damaged file | The slice is copied from a replica, even while sources are down, or else built again |
 | A source is down | Views keep answering. A slice is built only while all of its sources answer |
-| An import | The slices that overlap its smallest to largest id are rebuilt. Attaching a source's existing rows rebuilds all |
+| An import | Its documents are [staged or fetched](imports-in-views.md). Attaching a source's existing rows rebuilds all |
 | A restore | Slices beyond the restored log are rebuilt. Backups hold no views |
 | An external database is adopted anew, or its source's view is widened | The views that read it are rebuilt |

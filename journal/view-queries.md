@@ -22,6 +22,8 @@ At 300 million dossiers, p99 was 99 to 110 ms with 29 calls a search, and 1.7 s 
 
 ### Few shards for a date window
 
+[Summaries](slice-summaries.md) have since replaced this.
+
 A shard may be skipped only if it certainly has no match, and an amendment can give an old dossier any date. So a mediator reads each shard's smallest and largest value with two top-1 calls in the background, and uses them while the log shows no commit in that shard's ids since. The newest shard changes too often for that and is always asked; reads back off for it.
 
 In identity order the first shard often fills the page. A table by the filter's shape decides whether to ask it first or all at once. The first threshold was a miss rate of 0.5, which suits the median. It is now 0.15, for the tail.
@@ -89,7 +91,7 @@ The mix makes 2.0 calls a search there. View evaluation is about a third of the 
 A filter implies `where` if one of its conjuncts does, or every branch of an `OR`: `result = 'FAILED' AND lab_code = 'L07'` on one item implies `result = 'FAILED'`.
 Row filters and hidden fields apply as they do to sources.
 
-On view nodes, a search in identity order asks the first shard and then the rest, or all at once for a shape of filter that the first seldom satisfies. A range of a header field skips each shard whose values lie outside it, unless an amendment has just changed that shard. A call that runs for over 3 ms spreads its slices over the idle cores.
+On view nodes, a search asks [few shards and slices](slice-summaries.md). A call that runs for over 3 ms spreads its slices over the idle cores.
 
 `EXPLAIN` names the view, and gives the plan for each id range that it does not cover. `EXPLAIN ANALYZE` lists every call to a view.
 

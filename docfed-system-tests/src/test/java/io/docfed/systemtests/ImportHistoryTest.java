@@ -113,7 +113,7 @@ class ImportHistoryTest {
         FILTERS.keySet().forEach(filter -> recordSearch(client, filter).requireSuccess());
       }
       checkHistory(readSourceRows(clients.getFirst()));
-      assertThat(listSlices(cluster)).as("no slice was built again").isEqualTo(slices);
+      assertThat(listSlices(cluster)).as("no slice was built again").isSubsetOf(slices);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.docfed.view.build;
 
+import io.docfed.rpc.Peer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -81,6 +82,11 @@ public final class BuildScheduler implements AutoCloseable {
     this.replicas = replicas;
     transfer = new SliceTransfer(replicas.peers());
     this.settings = settings;
+  }
+
+  /** Also copies slices from these nodes of other shards, which hold ids of this one. */
+  public void setDonors(List<Peer> donors) {
+    transfer.setDonors(donors);
   }
 
   /** Returns why the view's build does not advance, or null. */
@@ -178,7 +184,7 @@ public final class BuildScheduler implements AutoCloseable {
     return IdRanges.subtract(
         range,
         Stream.concat(
-                view.listSlices().stream().map(Slice::getRange),
+                view.listAssignedSlices().stream().map(Slice::getRange),
                 Stream.concat(queue.stream(), running.values().stream())
                     .filter(task -> task.view().equals(view))
                     .map(BuildTask::range))
@@ -200,6 +206,8 @@ public final class BuildScheduler implements AutoCloseable {
       return false;
     }
     if (view.getUsableDiskBytes() < MIN_FREE_DISK_BYTES) {
+      // Two nodes might otherwise each wait for the other to take over its ids.
+      view.listSlices().stream().filter(Slice::isRetired).findFirst().ifPresent(slice -> slice.discard("it is retired, and the disk is nearly full"));
       problems.put(
           view,
           BuildProblem.ofLimit(
@@ -233,7 +241,7 @@ public final class BuildScheduler implements AutoCloseable {
   public synchronized void startCopier() {
     if (!isClosed
         && !queue.isEmpty()
-        && !replicas.peers().isEmpty()
+        && transfer.hasPeers()
         && copier.isExpired()
         && nextCopierStart.isExpired()) {
       Deadline deadline = Deadline.createUnlimited();
@@ -340,7 +348,7 @@ public final class BuildScheduler implements AutoCloseable {
       return null;
     }
     List<IdRange> claimed =
-        new ArrayList<>(Lists.transform(task.view().listSlices(), Slice::getRange));
+        new ArrayList<>(Lists.transform(task.view().listAssignedSlices(), Slice::getRange));
     running.values().stream()
         .filter(other -> other.view().equals(task.view()) && !other.equals(running.get(deadline)))
         .forEach(other -> claimed.add(other.range()));

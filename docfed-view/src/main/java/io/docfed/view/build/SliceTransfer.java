@@ -1,5 +1,6 @@
 package io.docfed.view.build;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.model.Deadline;
@@ -45,9 +46,18 @@ public final class SliceTransfer {
   record PeerSlice(Peer peer, IdRange range, @Nullable String sliceName) {}
 
   private final List<Peer> peers;
+ private volatile List<Peer> donors = List.of();
 
   SliceTransfer(List<Peer> peers) {
     this.peers = peers;
+  }
+
+  void setDonors(List<Peer> nodes) {
+    donors = nodes;
+  }
+
+  boolean hasPeers() {
+    return !peers.isEmpty() || !donors.isEmpty();
   }
 
   /** Serves the slices of {@code views}, by name, to the other replicas. */
@@ -108,8 +118,7 @@ public final class SliceTransfer {
     ByteWriter request = new ByteWriter();
     request.writeString(viewName);
     request.writeSignedVarLong(fingerprint);
-    return peers.stream()
-        .map(
+    return Stream.concat(peers.stream(), donors.stream()).map(
             peer ->
                 CompletableFuture.supplyAsync(
                     () -> listOffers(peer, request.toByteArray()), Thread::startVirtualThread))

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * come from one thread, and any thread may read.
  */
 public final class HeaderWriteTracker {
+  /** Each change of the layout leaves ranges behind. Forgetting one in use only costs a call. */
+  private static final int MAX_RANGE_COUNT = 512;
+
   private final HeaderBounds emptyBounds;
   private final Set<String> liveShardNames;
   private final Map<IdRange, HeaderWrites> writesByRange = new ConcurrentHashMap<>();
@@ -48,7 +51,10 @@ public final class HeaderWriteTracker {
 
   /** The page has the commits of all ids above {@code afterNumber}. It may repeat earlier ones. */
   public void addPage(long afterNumber, CommitPage page) {
-    writesByRange.replaceAll((range, writes) -> addCommits(range, writes, afterNumber, page));
+    if (writesByRange.size() > MAX_RANGE_COUNT) {
+ writesByRange.clear();
+ }
+ writesByRange.replaceAll((range, writes) -> addCommits(range, writes, afterNumber, page));
   }
 
   private HeaderWrites addCommits(

@@ -121,7 +121,7 @@ public final class ImportStager implements AutoCloseable {
   private boolean hasDocuments() {
     return views.values().stream()
         .flatMap(view -> view.listSlices().stream())
-        .anyMatch(slice -> slice.getStatistics().getDocumentCount() > 0);
+        .anyMatch(slice -> slice.getDocumentCount() > 0);
   }
 
   private static DocfedException createRefusal(String message) {

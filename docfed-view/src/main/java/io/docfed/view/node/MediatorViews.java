@@ -266,48 +266,14 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
     if (!cold.equals(coldNodes)) {
       coldNodes = Set.copyOf(cold);
     }
-    // Nodes learn of a new layout within a second of each other.
-    known.values().stream()
-        .flatMap(value -> Stream.ofNullable(value.layout()))
-        .findFirst()
-        .ifPresentOrElse(
-            layout ->
-                remoteViews.forEach(
-                    view ->
-                        publishShards(view.name(), listRemoteShards(view.name(), layout, known))),
-            () -> remoteViews.forEach(view -> publishShards(view.name(), NO_SHARDS)));
+    for (MaterializedView view : remoteViews) {
+      publishShards(view.name(), new ShardRouting(view.name(), getFingerprint(view.name()), known).listShards());
+    }
     statuses.put(peer, status);
     peers = used;
   }
 
-  private List<ViewShard> listRemoteShards(
-      String viewName, ViewLayout layout, Map<Peer, ViewHostStatus> known) {
-    List<ViewShard> shards = new ArrayList<>();
-    for (int index = layout.getShardCount() - 1; index >= 0; index--) {
-      Map<Peer, ViewStatus> holders = new LinkedHashMap<>();
-      for (Map.Entry<Peer, ViewHostStatus> entry : known.entrySet()) {
-        if (entry.getKey().getNode().shardIndex() == index && entry.getValue().isReady()) {
-          entry
-              .getValue()
-              .findView(viewName)
-              .filter(view -> view.coverage() > 0 && view.fingerprint() == getFingerprint(viewName))
-              .ifPresent(view -> holders.put(entry.getKey(), view));
-        }
-      }
-      double bestCoverage =
-          holders.values().stream().mapToDouble(ViewStatus::coverage).max().orElse(0);
-      holders.values().removeIf(view -> view.coverage() < bestCoverage);
-      if (!layout.getRange(index).isEmpty()) {
-        shards.add(
-            new ViewShard(
-                layout.getRange(index),
-                false,
-                List.copyOf(holders.keySet()),
-                holders.values().stream().mapToLong(ViewStatus::documentCount).max().orElse(0)));
-      }
-    }
-    return List.copyOf(shards);
-  }
+  
 
   private void publishShards(String viewName, List<ViewShard> shards) {
     shardsByView.merge(viewName, shards, (old, updated) -> old.equals(updated) ? old : updated);

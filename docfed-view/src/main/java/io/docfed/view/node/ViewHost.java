@@ -1,5 +1,7 @@
 package io.docfed.view.node;
 
+import com.google.common.collect.Maps;
+import io.docfed.rpc.Peer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -68,7 +70,11 @@ public final class ViewHost implements ViewReader, AutoCloseable {
 
   /** The views to store, and this process's part of them. */
   public record Assignment(
-      List<MaterializedView> views, int shardIndex, int shardCount, Replicas replicas) {}
+      List<MaterializedView> views, int shardIndex, int shardCount, Replicas replicas, Supplier<List<Peer>> otherShardNodes) {
+    public Assignment(List<MaterializedView> views, int shardIndex, int shardCount, Replicas replicas) {
+      this(views, shardIndex, shardCount, replicas, List::of);
+    }
+  }
 
   private final ViewEnvironment environment;
   private final Assignment assignment;
@@ -85,6 +91,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private final GapFiller gapFiller;
   private final BuildScheduler scheduler;
   private final ImportStager importStager;
+ private final Handover handover;
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
   /** Starts with the first status that is ready. */
@@ -135,6 +142,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     follower = new ViewFollower(federation, environment.log(), settings, lifetime);
     gapFiller = new GapFiller(environment, follower, settings.maxRowCount(), lifetime);
     importStager = new ImportStager(views, settings);
+ handover = new Handover(assignment.otherShardNodes());
     scheduler =
         new BuildScheduler(
             environment,
@@ -194,11 +202,17 @@ public final class ViewHost implements ViewReader, AutoCloseable {
         isReady,
         current,
         views.values().stream().map(view -> getStatus(view, range)).toList(),
-        isReady ? readyStopwatch.get().elapsed() : Duration.ZERO);
+        isReady ? readyStopwatch.get().elapsed() : Duration.ZERO,
+        Map.copyOf(Maps.transformValues(views, ViewHost::listCoveredRanges)));
+  }
+
+  /** Joins adjacent slices. */
+  private static List<IdRange> listCoveredRanges(StoredView view) {
+    return IdRanges.subtract(IdRange.ALL, IdRanges.subtract(IdRange.ALL, Lists.transform(view.listSlices(), Slice::getRange)));
   }
 
   private ViewStatus getStatus(StoredView view, IdRange range) {
-    List<Slice> slices = isVerified ? view.listSlices() : List.of();
+    List<Slice> slices = isVerified ? view.listAssignedSlices() : List.of();
     List<IdRange> gaps = IdRanges.subtract(range, Lists.transform(slices, Slice::getRange));
     BuildProblem problem = gaps.isEmpty() ? null : scheduler.findProblem(view);
     long headNumber = follower.getHeadNumber();
@@ -219,7 +233,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
         range,
         gaps.isEmpty() ? 1 : slices.isEmpty() ? 0 : estimateCoverage(range, gaps),
         slices.size(),
-        slices.stream().mapToLong(slice -> (long) slice.getStatistics().getDocumentCount()).sum(),
+        slices.stream().mapToLong(Slice::getDocumentCount).sum(),
         slices.stream().mapToLong(Slice::getByteCount).sum(),
         position,
         Math.max(0, headNumber - position),
@@ -265,6 +279,9 @@ public final class ViewHost implements ViewReader, AutoCloseable {
         scheduler.startTasks();
         scheduler.startCopier();
         planBuilds();
+        if (layout instanceof ViewLayout current) {
+          handover.discardReplacedSlices(listSlices(), current);
+        }
       } catch (RuntimeException e) {
         views.values().forEach(view -> scheduler.recordFailure(view, e));
       }
@@ -289,19 +306,20 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     }
   }
 
-  /** Discards the slices that the current fingerprints, layout or log do not allow. */
+  /** Discards the slices that the current fingerprints or log do not allow, and retires those outside a new layout. */
   private void applyMetadata() {
     ViewLayout stored =
         ViewLayout.findStored(environment.log().readMetadata(lifetime), assignment.shardCount());
     for (Slice slice : listSlices()) {
       if (slice.getDescriptor().fingerprint() != getFingerprint(slice.getView().name())) {
         slice.discard("the view's definition or one of its sources has changed");
-      } else if (stored != null
-          && !IdRanges.overlap(slice.getRange(), stored.getRange(assignment.shardIndex()))) {
-        slice.discard("its ids belong to another view shard");
-      } else if (!isVerified
+      
+
+  } else if (!isVerified
           && !environment.log().containsPosition(slice.getState().position(), lifetime)) {
         slice.discard("the commit log does not contain its position");
+      } else if (stored != null && !stored.equals(layout)) {
+        slice.setRetired(!IdRanges.overlap(slice.getRange(), stored.getRange(assignment.shardIndex())));
       }
     }
     if (!Objects.equals(layout, stored)) {
@@ -347,8 +365,10 @@ public final class ViewHost implements ViewReader, AutoCloseable {
       }
     }
     IdRange range = requireNonNull(layout).getRange(assignment.shardIndex());
-    scheduler.listUnplannedViews(range).stream()
-        .filter(unplanned::contains)
+    if (!scheduler.listUnplannedViews(range).isEmpty()) {
+      scheduler.setDonors(handover.findDonors(range));
+    }
+    scheduler.listUnplannedViews(range).stream().filter(unplanned::contains)
         .forEach(view -> scheduler.planView(view, range, sampled, calls));
   }
 
@@ -359,7 +379,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     IdRange range = requireNonNull(layout).getRange(assignment.shardIndex());
     listSlices().stream()
         .filter(slice -> !sampled.hasMostOf(range, slice.getRange()))
-        .forEach(slice -> slice.discard("most of its ids belong to another view shard"));
+        .forEach(slice -> slice.setRetired(true));
     balancedSnapshot = snapshot.number();
   }
 

@@ -1,5 +1,11 @@
 package io.docfed.view.node;
 
+import io.docfed.rpc.Peer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import static java.util.Objects.requireNonNull;
 import com.google.common.io.Closer;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
@@ -125,7 +131,9 @@ public final class ViewNode implements AutoCloseable {
     resources.register(sources::close);
 
     OtherReplicas otherReplicas = new OtherReplicas(topology, node, transport);
-    ViewHost previous = host;
+    AtomicReference<Topology> currentTopology = new AtomicReference<>(topology);
+ Map<Topology.Node, Peer> peersByNode = new ConcurrentHashMap<>();
+ ViewHost previous = host;
     ViewHost next =
         new ViewHost(
             new ViewEnvironment(federation, sources, log),
@@ -133,7 +141,7 @@ public final class ViewNode implements AutoCloseable {
                 ViewLayout.listViews(federation, topology, Topology.Role.VIEW),
                 node.shardIndex(),
                 ViewLayout.countShards(topology),
-                Replicas.of(otherReplicas, topology, node)),
+Replicas.of(otherReplicas, topology, node), () -> listOtherShardPeers(requireNonNull(currentTopology.get()), node, peersByNode, transport)),
             directory.resolve("views"),
             settings,
             previous);
@@ -154,10 +162,18 @@ public final class ViewNode implements AutoCloseable {
         later -> {
           sources.adoptTopology(later.topology());
           otherReplicas.update(later.topology());
+ currentTopology.set(later.topology());
           transport.getBinding().advanceTo(later.getVersion());
 
           definitionHost.openGate(later, routes);
         };
+  }
+
+  private static List<Peer> listOtherShardPeers(Topology topology, Topology.Node own, Map<Topology.Node, Peer> peersByNode, Transport transport) {
+    return topology.getNodes(Topology.Role.VIEW).stream()
+        .filter(other -> other.shardIndex() != own.shardIndex())
+        .map(other -> peersByNode.computeIfAbsent(other, transport::connect))
+        .toList();
   }
 
   @Override

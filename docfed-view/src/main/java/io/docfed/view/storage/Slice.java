@@ -72,13 +72,15 @@ public final class Slice implements AutoCloseable {
 
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile MaterializedView view;
+ private volatile boolean isRetired;
  private volatile boolean isDiscarded;
   private volatile boolean isReleased;
   private volatile SliceDescriptor descriptor;
   private volatile SliceState state = new SliceState(LogPosition.START, 0, Map.of(), List.of());
   private volatile SourceStatistics statistics = SourceStatistics.UNKNOWN;
   private volatile SliceSummary summary = SliceSummary.UNKNOWN;
-  private volatile long byteCount;
+  private volatile long documentCount;
+ private volatile long byteCount;
   private volatile long measuredVersion = -1;
   private LogPosition savedPosition = LogPosition.START;
 
@@ -215,12 +217,26 @@ public final class Slice implements AutoCloseable {
     return imports;
   }
 
+  /** Returns about how many documents the range has. The store may hold others too. */
+  public long getDocumentCount() {
+    return documentCount;
+  }
+
   public long getByteCount() {
     return byteCount;
   }
 
   public boolean isClosed() {
     return isClosed.get();
+  }
+
+  /** Returns whether the slice answers only until its ids are stored where the layout puts them. */
+  public boolean isRetired() {
+    return isRetired;
+  }
+
+  public void setRetired(boolean retired) {
+    isRetired = retired;
   }
 
   long getOldestVersion() {
@@ -281,20 +297,21 @@ public final class Slice implements AutoCloseable {
 
   /**
    * Stops answering for {@code ids}, which are then built again. The slice keeps the larger of the
-   * ranges beside them if that has most of its documents, and is otherwise discarded. The position
+   * ranges beside them if that has most of its documents or the slice is retired, and is otherwise discarded. The position
    * may advance only afterwards.
    */
-  public void dropRange(IdRange ids, String reason) {
-    long documentCount = countDocuments(getRange());
-    for (IdRange retained : IdRanges.subtract(getRange(), List.of(ids))) {
-      if (2 * countDocuments(retained) > documentCount) {
-        LOG.info("Narrowing {} to {}: {}", this, retained, reason);
-        versions.writeJournal(SliceJournal.createRangeUpdate(retained));
-        descriptor = descriptor.narrowRange(retained);
-        return;
-      }
+  public synchronized void dropRange(IdRange ids, String reason) {
+    long minDocumentCount = isRetired ? 0 : countDocuments(getRange()) / 2 + 1;
+    IdRange retained =
+        IdRanges.subtract(getRange(), List.of(ids)).stream().max(Comparator.comparingLong(this::countDocuments)).orElse(null);
+    if (retained == null || countDocuments(retained) < minDocumentCount) {
+      discard(reason);
+      return;
     }
-    discard(reason);
+    LOG.info("Narrowing {} to {}: {}", this, retained, reason);
+    versions.writeJournal(SliceJournal.createRangeUpdate(retained));
+    documentCount = countDocuments(retained);
+ descriptor = descriptor.narrowRange(retained);
   }
 
   private long countDocuments(IdRange range) {
@@ -337,6 +354,7 @@ public final class Slice implements AutoCloseable {
     measuredVersion = version;
     statistics =
         SourceStatistics.of(view.source(), readLatest(new Subquery.Statistics(SAMPLE_SIZE)));
+    documentCount = IdRanges.contains(getRange(), statistics.getIdRange()) ? (long) statistics.getDocumentCount() : countDocuments(getRange());
     try (Stream<Path> files = Files.walk(directory)) {
       byteCount = files.mapToLong(file -> file.toFile().length()).sum();
     } catch (IOException | UncheckedIOException e) {

@@ -43,6 +43,9 @@ public final class StoredView implements AutoCloseable {
   /** Disjoint and ascending. A closed slice stays until the next addition. */
   private volatile List<Slice> slices = List.of();
 
+ /** True from when a retired slice gives up a range until its replacement is listed. */
+ private volatile boolean isReplacing;
+
   public StoredView(MaterializedView definition, Path directory) throws IOException {
     this.definition = definition;
     this.directory = directory;
@@ -93,20 +96,33 @@ public final class StoredView implements AutoCloseable {
     return Slice.open(definition, path, deleter);
   }
 
-  /** Takes ownership of the slice. */
+  /** Takes ownership of the slice, which replaces retired ones in its range. */
   public synchronized void addSlice(Slice slice) {
+    for (Slice other : listSlices()) {
+      if (other.isRetired() && !slice.isClosed() && IdRanges.overlap(other.getRange(), slice.getRange())) {
+        isReplacing = true;
+ other.runOrDiscard(() -> other.dropRange(slice.getRange(), "a new slice replaces it"));
+      }
+    }
     List<Slice> all = new ArrayList<>(listSlices());
     if (all.stream().anyMatch(other -> IdRanges.overlap(other.getRange(), slice.getRange()))) {
       slice.discard("it overlaps another slice");
+ isReplacing = false;
       return;
     }
     all.add(slice);
     all.sort(Comparator.comparing(Slice::getRange, IdRanges.BY_START));
     slices = List.copyOf(all);
+ isReplacing = false;
   }
 
   public List<Slice> listSlices() {
     return slices.stream().filter(slice -> !slice.isClosed()).toList();
+  }
+
+  /** Returns the slices that are not {@linkplain Slice#isRetired retired}. */
+  public List<Slice> listAssignedSlices() {
+    return listSlices().stream().filter(slice -> !slice.isRetired()).toList();
   }
 
   /** Returns whether a slice could answer the request once it has applied more commits. */
@@ -122,7 +138,20 @@ public final class StoredView implements AutoCloseable {
   }
 
   /** As {@link ViewReader#read}, without waiting. */
+  @SuppressWarnings("ReferenceEquality") // Each addition creates a list.
   public ViewRead read(ViewReader.Request request) {
+    List<Slice> listed = slices;
+    ViewRead read = pinSlices(listed, request);
+    if (read.uncoveredRanges().isEmpty() || (!isReplacing && listed == slices)) {
+      return read;
+    }
+    read.close();
+    synchronized (this) {
+      return pinSlices(slices, request);
+    }
+  }
+
+  private static ViewRead pinSlices(List<Slice> slices, ViewReader.Request request) {
     List<PinnedSlice> pinned = new ArrayList<>();
     IdList unknownIds = IdList.EMPTY;
     for (Slice slice : slices) {

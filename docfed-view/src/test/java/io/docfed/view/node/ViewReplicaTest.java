@@ -1,5 +1,9 @@
 package io.docfed.view.node;
 
+import com.google.common.collect.Maps;
+import io.docfed.model.id.IdRange;
+import io.docfed.rpc.Peer;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,6 +152,61 @@ class ViewReplicaTest extends ViewFixture {
     List.of(startReplica(topology, 0), startReplica(topology, 1)).forEach(this::waitUntilComplete);
 
     assertThat(sources.fetchedIdCount.get()).isLessThan(singleCount * 3 / 2);
+  }
+
+  @Test
+  void previousShardServesMovedIdsUntilTheNewOneHasThem() throws IOException {
+    startSources(Orders.CONFIG);
+    importOrders(LongStream.range(0, 600));
+    List<MaterializedView> views = sources.federation.getMaterializedViews();
+    try (ViewHost only = startHost("shard0", new ViewHost.Assignment(views, 0, 1, Replicas.NONE), SETTINGS)) {
+      waitUntilComplete(only);
+    }
+    Transport transport = register(new Transport(Credentials.ofSecret("s".repeat(64)), 1));
+    List<Peer> peers =
+        Stream.of(0, 1)
+            .map(shard -> new Topology.Node("shard" + shard, Topology.Role.VIEW, null, shard, "127.0.0.1", TestPorts.allocatePort()))
+            .map(transport::connect)
+            .toList();
+    List<ViewHost> hosts = new ArrayList<>(List.of(startShard(peers, 0, transport)));
+    waitUntil(() -> hosts.getFirst().getStatus().layout() != null && isBuilt(hosts.getFirst(), 1));
+    DocumentId movedId = DocumentId.of(3);
+    sources.amendDocument(movedId, Orders.createRandomOrder(movedId, random));
+    waitUntil(() -> isRoutedCompletely(peers, hosts));
+    sources.fetchedIdCount.set(0);
+
+    hosts.add(startShard(peers, 1, transport));
+
+    waitUntil(
+        () -> {
+          assertThat(isRoutedCompletely(peers, hosts)).isTrue();
+          return checkRead(hosts.getFirst(), "all", sources.readSnapshot(), IdRange.below(DocumentId.of(300))).documentCount() == 0;
+        });
+    assertThat(sources.fetchedIdCount.get()).as("the ids that were fetched instead of copied").isLessThan(1000);
+  }
+
+  private ViewHost startShard(List<Peer> peers, int shardIndex, Transport transport) throws IOException {
+    Topology.Node node = peers.get(shardIndex).getNode();
+    ViewHost host =
+        startHost(
+            node.name(),
+            new ViewHost.Assignment(sources.federation.getMaterializedViews(), shardIndex, 2, Replicas.NONE, () -> List.of(peers.get(1 - shardIndex))),
+            SETTINGS);
+    Routes routes = new Routes();
+    host.addRoutes(routes);
+    register(transport.listen(node, routes));
+    return host;
+  }
+
+  /** Returns whether a mediator would find each id of the view at the node that it asks. */
+  private boolean isRoutedCompletely(List<Peer> peers, List<ViewHost> hosts) {
+    Map<Peer, ViewHostStatus> statuses = Maps.toMap(peers.subList(0, hosts.size()), peer -> hosts.get(peers.indexOf(peer)).getStatus());
+    return new ShardRouting("all", hosts.getFirst().getFingerprint("all"), statuses)
+        .listShards().stream()
+            .allMatch(
+                shard ->
+                    shard.isServed()
+                        && checkRead(hosts.get(peers.indexOf(shard.replicas().getFirst())), "all", sources.readSnapshot(), shard.range()).isComplete());
   }
 
   private static boolean isBuilt(ViewHost host, long snapshot) {
