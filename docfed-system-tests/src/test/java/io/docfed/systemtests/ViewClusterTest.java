@@ -1,11 +1,11 @@
 package io.docfed.systemtests;
 
-import io.docfed.systemtests.fixture.ApiResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.DossierBuilder;
@@ -153,14 +153,20 @@ class ViewClusterTest {
     federation.withObject("/collections/notes").put("number", "INTEGER");
     for (JsonNode owner : federation.findParents("view")) {
       String view = owner.get("view").asText();
-      ((ObjectNode) owner).put("view", view.replace("container_number,", "container_number, risk, notes,"));
+      ((ObjectNode) owner)
+          .put("view", view.replace("container_number,", "container_number, risk, notes,"));
     }
     ClusterFile.writeYaml(cluster.resolvePath("federation.yaml"), federation);
 
     cluster.runUp().requireSuccess();
 
     ApiClient client = cluster.createClient(0);
-    client.sendAmendment("dossiers", 3, Json.parse("{\"set\": {\"risk\": 7}, \"upsert\": {\"notes\": [{\"number\": 1}]}}")).requireSuccess();
+    client
+        .sendAmendment(
+            "dossiers",
+            3,
+            Json.parse("{\"set\": {\"risk\": 7}, \"upsert\": {\"notes\": [{\"number\": 1}]}}"))
+        .requireSuccess();
     ApiResponse answer = client.sendQuery("SELECT dossier_id FROM dossiers WHERE risk > 5");
     assertThat(answer.getColumn("dossier_id")).containsExactly("3");
     assertThat(answer.body().at("/stats/sources_contacted").toString()).doesNotContain("port-");

@@ -2,16 +2,15 @@ package io.docfed.model.catalog;
 
 import com.google.common.hash.Hashing;
 import io.docfed.model.io.Codecs;
-import java.util.Objects;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
-import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +35,8 @@ public record MaterializedView(
     List<StoredAggregate> aggregates,
     List<StoredExpression> expressions,
     List<Source> excludedPartitions,
-    Placement placement, ViewContent content) {
+    Placement placement,
+    ViewContent content) {
 
   /** A slice's store has positions between those of commits, for writes that belong to none. */
   public static final int POSITIONS_PER_COMMIT = 1024;
@@ -117,7 +117,8 @@ public record MaterializedView(
     return content.canServe(other.content)
         && source.capabilities().equals(other.source.capabilities())
         && source.store().compositeIndexes().equals(other.source.store().compositeIndexes())
-        && Objects.equals(getOption(StoreConfig.DERIVE_INDEXES), other.getOption(StoreConfig.DERIVE_INDEXES))
+        && Objects.equals(
+            getOption(StoreConfig.DERIVE_INDEXES), other.getOption(StoreConfig.DERIVE_INDEXES))
         && Field.haveSameDefinitions(listStoredFields(), other.listStoredFields());
   }
 

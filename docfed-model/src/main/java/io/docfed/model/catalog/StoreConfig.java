@@ -34,10 +34,11 @@ public record StoreConfig(
   public static final String DERIVE_INDEXES = "derive_indexes";
 
   /**
-   * Set only for the store of a materialized view. The value is no scalar, so no federation file can
-   * set it.
+   * Set only for the store of a materialized view. The value is no scalar, so no federation file
+   * can set it.
    *
-   * @param positionsPerCommit an imported document's {@code _version} is its position divided by this
+   * @param positionsPerCommit an imported document's {@code _version} is its position divided by
+   *     this
    * @param reservedFieldCount the positions of the header that no field has had yet
    */
   public record ViewOptions(int positionsPerCommit, int reservedFieldCount) {

@@ -15,15 +15,16 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What the slices of a view hold. Fields are identified by their positions, which a rename keeps and
- * no other field ever gets.
+ * What the slices of a view hold. Fields are identified by their positions, which a rename keeps
+ * and no other field ever gets.
  *
  * @param derivation describes the filter, the expressions and the excluded partitions
  * @param storageByPosition for each field of the global schema, its type or {@link #NOT_STORED}
  * @param ownerPositions the stored fields that an external database holds. It may have had values
  *     before such a field was added
  */
-public record ViewContent(String derivation, Map<String, String> storageByPosition, Set<String> ownerPositions) {
+public record ViewContent(
+    String derivation, Map<String, String> storageByPosition, Set<String> ownerPositions) {
   public static final String NOT_STORED = "";
 
   public ViewContent {
@@ -41,10 +42,17 @@ public record ViewContent(String derivation, Map<String, String> storageByPositi
     for (FieldFilter filter : atom.filters()) {
       Field field = filter.field();
       FieldFilter positional =
-          filter.withField(new Field(field.fragmentIndex(), field.index(), formatPosition(field), field.type(), field.nullable()));
+          filter.withField(
+              new Field(
+                  field.fragmentIndex(),
+                  field.index(),
+                  formatPosition(field),
+                  field.type(),
+                  field.nullable()));
       filters.add(
           positional instanceof FieldFilter.In in
-              ? Lists.transform(in.values(), value -> FieldFilter.In.of(in.field(), value)).toString()
+              ? Lists.transform(in.values(), value -> FieldFilter.In.of(in.field(), value))
+                  .toString()
               : positional.toString());
     }
     return atom.fragment().index() + filters.toString();
@@ -72,6 +80,8 @@ public record ViewContent(String derivation, Map<String, String> storageByPositi
 
   public static ViewContent read(ByteReader input) {
     return new ViewContent(
-        input.readString(), Codecs.readMap(input, ByteReader::readString), Set.copyOf(Codecs.readList(input, ByteReader::readString)));
+        input.readString(),
+        Codecs.readMap(input, ByteReader::readString),
+        Set.copyOf(Codecs.readList(input, ByteReader::readString)));
   }
 }

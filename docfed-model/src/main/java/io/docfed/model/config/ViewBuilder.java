@@ -1,6 +1,5 @@
 package io.docfed.model.config;
 
-import io.docfed.model.catalog.ViewContent;
 import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
@@ -9,6 +8,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.catalog.StoredAggregate;
 import io.docfed.model.catalog.StoredExpression;
+import io.docfed.model.catalog.ViewContent;
 import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
@@ -45,7 +45,7 @@ final class ViewBuilder {
   private final Set<Field> prefixFields = new HashSet<>();
   private final Set<Field> textFields = new HashSet<>();
   private int headerWidth;
- private int reservedFieldCount;
+  private int reservedFieldCount;
   private @Nullable Atom filter;
   private boolean derivesIndexes;
 
@@ -207,7 +207,9 @@ final class ViewBuilder {
             Map.of(
                 StoreConfig.DERIVE_INDEXES,
                 derivesIndexes,
-                StoreConfig.ViewOptions.KEY, new StoreConfig.ViewOptions(MaterializedView.POSITIONS_PER_COMMIT, reservedFieldCount)));
+                StoreConfig.ViewOptions.KEY,
+                new StoreConfig.ViewOptions(
+                    MaterializedView.POSITIONS_PER_COMMIT, reservedFieldCount)));
     return new MaterializedView(
         name,
         new Schema(
@@ -220,7 +222,9 @@ final class ViewBuilder {
         filter,
         List.copyOf(aggregates),
         List.copyOf(expressions),
-        excludedPartitions, placement, describeContent());
+        excludedPartitions,
+        placement,
+        describeContent());
   }
 
   private ViewContent describeContent() {
@@ -231,19 +235,26 @@ final class ViewBuilder {
       parts.add(
           "%s of %s at %d"
               .formatted(
-                  summed == null ? "count" : ViewContent.formatPosition(summed) + " scale " + summed.type().scale(),
+                  summed == null
+                      ? "count"
+                      : ViewContent.formatPosition(summed) + " scale " + summed.type().scale(),
                   ViewContent.describeAtom(aggregate.items()),
                   aggregate.countField().index()));
     }
-    expressions.forEach(expression -> parts.add(expression.terms() + " at " + expression.field().index()));
+    expressions.forEach(
+        expression -> parts.add(expression.terms() + " at " + expression.field().index()));
     parts.add("without " + excludedPartitions);
     Map<String, String> storage = new HashMap<>();
     Set<String> ownerPositions = new HashSet<>();
     for (Fragment fragment : federation.getSchema().fragments()) {
       for (Field field : fragment.fields()) {
         boolean isStored = storedFields.contains(field);
-        storage.put(ViewContent.formatPosition(field), isStored ? field.type().toString() : ViewContent.NOT_STORED);
-        if (isStored && federation.getGroup(field).sources().stream().anyMatch(source -> source.store().getProperties().hasExternalDatabase())) {
+        storage.put(
+            ViewContent.formatPosition(field),
+            isStored ? field.type().toString() : ViewContent.NOT_STORED);
+        if (isStored
+            && federation.getGroup(field).sources().stream()
+                .anyMatch(source -> source.store().getProperties().hasExternalDatabase())) {
           ownerPositions.add(ViewContent.formatPosition(field));
         }
       }

@@ -1,6 +1,5 @@
 package io.docfed.model.config;
 
-import io.docfed.model.catalog.ViewContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import com.google.common.collect.Streams;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.ViewCatalog;
+import io.docfed.model.catalog.ViewContent;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
@@ -132,12 +132,21 @@ class ViewCatalogReaderTest {
 
   @Test
   void contentFollowsFieldsThroughChangesOfTheSchema() {
-    String first = ORDERS + VIEWS.replace("fields: [code, items.kind]", "fields: [\"*\", items.kind]");
-    String widened = first.replace("  note: VARCHAR?", "  note: VARCHAR?\n  rank: INTEGER?").replace("code, tags FROM", "code, rank, tags FROM");
+    String first =
+        ORDERS + VIEWS.replace("fields: [code, items.kind]", "fields: [\"*\", items.kind]");
+    String widened =
+        first
+            .replace("  note: VARCHAR?", "  note: VARCHAR?\n  rank: INTEGER?")
+            .replace("code, tags FROM", "code, rank, tags FROM");
     assertThat(parseContent(first).canServe(parseContent(widened))).as("an added field").isTrue();
-    assertThat(parseContent(widened.replace("\"*\"", "code")).canServe(parseContent(widened))).as("a field that was not stored").isFalse();
-    String moved = first.replace("kind: VARCHAR, price:", "kind: VARCHAR, cost: \"DECIMAL(18,2)?\", price:");
-    assertThat(parseContent(first).canServe(parseContent(moved))).as("another summed field with the same name").isFalse();
+    assertThat(parseContent(widened.replace("\"*\"", "code")).canServe(parseContent(widened)))
+        .as("a field that was not stored")
+        .isFalse();
+    String moved =
+        first.replace("kind: VARCHAR, price:", "kind: VARCHAR, cost: \"DECIMAL(18,2)?\", price:");
+    assertThat(parseContent(first).canServe(parseContent(moved)))
+        .as("another summed field with the same name")
+        .isFalse();
   }
 
   private static ViewContent parseContent(String text) {

@@ -39,8 +39,7 @@ public final class EmbeddedStoreProvider implements StoreProvider {
   private static void checkOptions(Shard shard) {
     Map<String, Object> options =
         Maps.filterValues(
-            shard.source().store().options(),
-            value -> !(value instanceof StoreConfig.ViewOptions));
+            shard.source().store().options(), value -> !(value instanceof StoreConfig.ViewOptions));
     if (!Set.of(StoreConfig.DERIVE_INDEXES).containsAll(options.keySet())
         || !(options.getOrDefault(StoreConfig.DERIVE_INDEXES, true) instanceof Boolean)) {
       throw new DocfedException(

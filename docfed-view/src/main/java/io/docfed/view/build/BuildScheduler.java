@@ -1,12 +1,12 @@
 package io.docfed.view.build;
 
-import io.docfed.rpc.Peer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.id.IdRange;
+import io.docfed.rpc.Peer;
 import io.docfed.view.storage.IdRanges;
 import io.docfed.view.storage.Slice;
 import io.docfed.view.storage.SliceDescriptor;
@@ -207,7 +207,10 @@ public final class BuildScheduler implements AutoCloseable {
     }
     if (view.getUsableDiskBytes() < MIN_FREE_DISK_BYTES) {
       // Two nodes might otherwise each wait for the other to take over its ids.
-      view.listSlices().stream().filter(Slice::isRetired).findFirst().ifPresent(slice -> slice.discard("it is retired, and the disk is nearly full"));
+      view.listSlices().stream()
+          .filter(Slice::isRetired)
+          .findFirst()
+          .ifPresent(slice -> slice.discard("it is retired, and the disk is nearly full"));
       problems.put(
           view,
           BuildProblem.ofLimit(

@@ -1,6 +1,5 @@
 package io.docfed.view.build;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.model.Deadline;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +46,7 @@ public final class SliceTransfer {
   record PeerSlice(Peer peer, IdRange range, @Nullable String sliceName) {}
 
   private final List<Peer> peers;
- private volatile List<Peer> donors = List.of();
+  private volatile List<Peer> donors = List.of();
 
   SliceTransfer(List<Peer> peers) {
     this.peers = peers;
@@ -118,7 +118,8 @@ public final class SliceTransfer {
     ByteWriter request = new ByteWriter();
     request.writeString(viewName);
     request.writeSignedVarLong(fingerprint);
-    return Stream.concat(peers.stream(), donors.stream()).map(
+    return Stream.concat(peers.stream(), donors.stream())
+        .map(
             peer ->
                 CompletableFuture.supplyAsync(
                     () -> listOffers(peer, request.toByteArray()), Thread::startVirtualThread))

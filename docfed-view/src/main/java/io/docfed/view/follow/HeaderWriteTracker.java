@@ -52,9 +52,9 @@ public final class HeaderWriteTracker {
   /** The page has the commits of all ids above {@code afterNumber}. It may repeat earlier ones. */
   public void addPage(long afterNumber, CommitPage page) {
     if (writesByRange.size() > MAX_RANGE_COUNT) {
- writesByRange.clear();
- }
- writesByRange.replaceAll((range, writes) -> addCommits(range, writes, afterNumber, page));
+      writesByRange.clear();
+    }
+    writesByRange.replaceAll((range, writes) -> addCommits(range, writes, afterNumber, page));
   }
 
   private HeaderWrites addCommits(

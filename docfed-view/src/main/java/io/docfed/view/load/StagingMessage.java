@@ -45,7 +45,8 @@ public record StagingMessage(
     return new StagingMessage(
         input.readString(),
         input.readString(),
-        input.readSignedVarLong(), IdRange.read(input),
+        input.readSignedVarLong(),
+        IdRange.read(input),
         input.readVarInt(),
         input.readByteArray(),
         input.readBoolean() ? IdList.read(input) : null);

@@ -1,6 +1,5 @@
 package io.docfed.view.node;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +43,10 @@ final class Handover {
     return List.copyOf(
         Maps.filterValues(
                 fetchStatuses(),
-                status -> status.coveredRangesByView().values().stream().flatMap(List::stream).anyMatch(covered -> IdRanges.overlap(covered, range)))
+                status ->
+                    status.coveredRangesByView().values().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(covered -> IdRanges.overlap(covered, range)))
             .keySet());
   }
 
@@ -68,7 +71,9 @@ final class Handover {
         (peer, status) -> {
           if (layout.equals(status.layout())) {
             IdRange assigned = layout.getRange(peer.getNode().shardIndex());
-            status.listCoveredRanges(slice.getView().name(), slice.getDescriptor().fingerprint()).forEach(covered -> ranges.add(covered.intersect(assigned)));
+            status
+                .listCoveredRanges(slice.getView().name(), slice.getDescriptor().fingerprint())
+                .forEach(covered -> ranges.add(covered.intersect(assigned)));
           }
         });
     ranges.removeIf(IdRange::isEmpty);

@@ -29,7 +29,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -267,13 +266,13 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
       coldNodes = Set.copyOf(cold);
     }
     for (MaterializedView view : remoteViews) {
-      publishShards(view.name(), new ShardRouting(view.name(), getFingerprint(view.name()), known).listShards());
+      publishShards(
+          view.name(),
+          new ShardRouting(view.name(), getFingerprint(view.name()), known).listShards());
     }
     statuses.put(peer, status);
     peers = used;
   }
-
-  
 
   private void publishShards(String viewName, List<ViewShard> shards) {
     shardsByView.merge(viewName, shards, (old, updated) -> old.equals(updated) ? old : updated);

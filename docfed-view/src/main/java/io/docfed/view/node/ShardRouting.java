@@ -1,5 +1,7 @@
 package io.docfed.view.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.docfed.model.id.IdRange;
 import io.docfed.rpc.Peer;
 import io.docfed.view.ViewDirectory;
@@ -10,11 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /**
- * Chooses the nodes to ask for each id range of a view: those that the layout gives it, and any other
- * that still holds what they lack.
+ * Chooses the nodes to ask for each id range of a view: those that the layout gives it, and any
+ * other that still holds what they lack.
  */
 final class ShardRouting {
   private final String viewName;
@@ -30,7 +31,11 @@ final class ShardRouting {
   /** Returns ascending ranges that partition all ids. */
   List<ViewDirectory.ViewShard> listShards() {
     // Nodes learn of a new layout within a second of each other.
-    ViewLayout layout = statuses.values().stream().flatMap(status -> Stream.ofNullable(status.layout())).findFirst().orElse(null);
+    ViewLayout layout =
+        statuses.values().stream()
+            .flatMap(status -> Stream.ofNullable(status.layout()))
+            .findFirst()
+            .orElse(null);
     List<ViewDirectory.ViewShard> shards = new ArrayList<>();
     if (layout == null) {
       addShards(IdRange.ALL, _ -> false, shards);
@@ -43,16 +48,25 @@ final class ShardRouting {
     return List.copyOf(shards);
   }
 
-  private void addShards(IdRange range, Predicate<Peer> isOwner, List<ViewDirectory.ViewShard> shards) {
+  private void addShards(
+      IdRange range, Predicate<Peer> isOwner, List<ViewDirectory.ViewShard> shards) {
     List<Peer> owners = selectBestReplicas(isOwner);
-    List<IdRange> served = new ArrayList<>(owners.isEmpty() ? List.of() : listCoveredRanges(owners.getFirst()));
+    List<IdRange> served =
+        new ArrayList<>(owners.isEmpty() ? List.of() : listCoveredRanges(owners.getFirst()));
     List<IdRange> borrowed = new ArrayList<>();
-    List<Peer> others = IdRanges.subtract(range, served).isEmpty() ? List.of() : statuses.keySet().stream().filter(isOwner.negate()).toList();
+    List<Peer> others =
+        IdRanges.subtract(range, served).isEmpty()
+            ? List.of()
+            : statuses.keySet().stream().filter(isOwner.negate()).toList();
     for (Peer other : others) {
       for (IdRange covered : listCoveredRanges(other)) {
         for (IdRange part : IdRanges.subtract(covered.intersect(range), served)) {
           shards.add(
-              createShard(part, others.stream().filter(peer -> IdRanges.subtract(part, listCoveredRanges(peer)).isEmpty()).toList()));
+              createShard(
+                  part,
+                  others.stream()
+                      .filter(peer -> IdRanges.subtract(part, listCoveredRanges(peer)).isEmpty())
+                      .toList()));
           served.add(part);
           borrowed.add(part);
         }
@@ -62,13 +76,22 @@ final class ShardRouting {
   }
 
   private List<Peer> selectBestReplicas(Predicate<Peer> isOwner) {
-    List<Peer> holders = statuses.keySet().stream().filter(isOwner).filter(peer -> !listCoveredRanges(peer).isEmpty()).toList();
-    double bestCoverage = holders.stream().mapToDouble(peer -> getView(peer).coverage()).max().orElse(0);
+    List<Peer> holders =
+        statuses.keySet().stream()
+            .filter(isOwner)
+            .filter(peer -> !listCoveredRanges(peer).isEmpty())
+            .toList();
+    double bestCoverage =
+        holders.stream().mapToDouble(peer -> getView(peer).coverage()).max().orElse(0);
     return holders.stream().filter(peer -> getView(peer).coverage() >= bestCoverage).toList();
   }
 
   private ViewDirectory.ViewShard createShard(IdRange range, List<Peer> replicas) {
-    return new ViewDirectory.ViewShard(range, false, replicas, replicas.stream().mapToLong(peer -> getView(peer).documentCount()).max().orElse(0));
+    return new ViewDirectory.ViewShard(
+        range,
+        false,
+        replicas,
+        replicas.stream().mapToLong(peer -> getView(peer).documentCount()).max().orElse(0));
   }
 
   private List<IdRange> listCoveredRanges(Peer peer) {

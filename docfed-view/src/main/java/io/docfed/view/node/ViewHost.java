@@ -1,12 +1,11 @@
 package io.docfed.view.node;
 
-import com.google.common.collect.Maps;
-import io.docfed.rpc.Peer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -15,6 +14,7 @@ import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.Codecs;
+import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.source.client.SourceClient;
 import io.docfed.storage.DurableFiles;
@@ -70,8 +70,13 @@ public final class ViewHost implements ViewReader, AutoCloseable {
 
   /** The views to store, and this process's part of them. */
   public record Assignment(
-      List<MaterializedView> views, int shardIndex, int shardCount, Replicas replicas, Supplier<List<Peer>> otherShardNodes) {
-    public Assignment(List<MaterializedView> views, int shardIndex, int shardCount, Replicas replicas) {
+      List<MaterializedView> views,
+      int shardIndex,
+      int shardCount,
+      Replicas replicas,
+      Supplier<List<Peer>> otherShardNodes) {
+    public Assignment(
+        List<MaterializedView> views, int shardIndex, int shardCount, Replicas replicas) {
       this(views, shardIndex, shardCount, replicas, List::of);
     }
   }
@@ -91,7 +96,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
   private final GapFiller gapFiller;
   private final BuildScheduler scheduler;
   private final ImportStager importStager;
- private final Handover handover;
+  private final Handover handover;
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
   /** Starts with the first status that is ready. */
@@ -142,7 +147,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     follower = new ViewFollower(federation, environment.log(), settings, lifetime);
     gapFiller = new GapFiller(environment, follower, settings.maxRowCount(), lifetime);
     importStager = new ImportStager(views, settings);
- handover = new Handover(assignment.otherShardNodes());
+    handover = new Handover(assignment.otherShardNodes());
     scheduler =
         new BuildScheduler(
             environment,
@@ -208,7 +213,9 @@ public final class ViewHost implements ViewReader, AutoCloseable {
 
   /** Joins adjacent slices. */
   private static List<IdRange> listCoveredRanges(StoredView view) {
-    return IdRanges.subtract(IdRange.ALL, IdRanges.subtract(IdRange.ALL, Lists.transform(view.listSlices(), Slice::getRange)));
+    return IdRanges.subtract(
+        IdRange.ALL,
+        IdRanges.subtract(IdRange.ALL, Lists.transform(view.listSlices(), Slice::getRange)));
   }
 
   private ViewStatus getStatus(StoredView view, IdRange range) {
@@ -279,7 +286,8 @@ public final class ViewHost implements ViewReader, AutoCloseable {
         scheduler.startTasks();
         scheduler.startCopier();
         planBuilds();
-        if (layout instanceof ViewLayout current) {
+        ViewLayout current = layout;
+        if (current != null) {
           handover.discardReplacedSlices(listSlices(), current);
         }
       } catch (RuntimeException e) {
@@ -306,20 +314,23 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     }
   }
 
-  /** Discards the slices that the current fingerprints or log do not allow, and retires those outside a new layout. */
+  /**
+   * Discards the slices that the current fingerprints or log do not allow, and retires those
+   * outside a new layout.
+   */
   private void applyMetadata() {
     ViewLayout stored =
         ViewLayout.findStored(environment.log().readMetadata(lifetime), assignment.shardCount());
     for (Slice slice : listSlices()) {
       if (slice.getDescriptor().fingerprint() != getFingerprint(slice.getView().name())) {
         slice.discard("the view's definition or one of its sources has changed");
-      
 
-  } else if (!isVerified
+      } else if (!isVerified
           && !environment.log().containsPosition(slice.getState().position(), lifetime)) {
         slice.discard("the commit log does not contain its position");
       } else if (stored != null && !stored.equals(layout)) {
-        slice.setRetired(!IdRanges.overlap(slice.getRange(), stored.getRange(assignment.shardIndex())));
+        slice.setRetired(
+            !IdRanges.overlap(slice.getRange(), stored.getRange(assignment.shardIndex())));
       }
     }
     if (!Objects.equals(layout, stored)) {
@@ -368,7 +379,8 @@ public final class ViewHost implements ViewReader, AutoCloseable {
     if (!scheduler.listUnplannedViews(range).isEmpty()) {
       scheduler.setDonors(handover.findDonors(range));
     }
-    scheduler.listUnplannedViews(range).stream().filter(unplanned::contains)
+    scheduler.listUnplannedViews(range).stream()
+        .filter(unplanned::contains)
         .forEach(view -> scheduler.planView(view, range, sampled, calls));
   }
 

@@ -1,8 +1,7 @@
 package io.docfed.view.node;
 
-import io.docfed.model.id.IdRange;
-import java.util.Map;
 import io.docfed.model.Deadline;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
@@ -10,6 +9,7 @@ import io.docfed.rpc.Peer;
 import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param coveredRangesByView what the slices answer for, also outside the node's part of the layout
  */
 public record ViewHostStatus(
-    boolean isReady, @Nullable ViewLayout layout, List<ViewStatus> views, Duration readyTime, Map<String, List<IdRange>> coveredRangesByView) {
+    boolean isReady,
+    @Nullable ViewLayout layout,
+    List<ViewStatus> views,
+    Duration readyTime,
+    Map<String, List<IdRange>> coveredRangesByView) {
   /** The RPC method, which takes no request. */
   static final int METHOD = 300;
 
@@ -33,7 +37,8 @@ public record ViewHostStatus(
         input.readBoolean(),
         input.readBoolean() ? ViewLayout.read(input) : null,
         Codecs.readList(input, ViewStatus::read),
-        Duration.ofMillis(input.readVarLong()), Codecs.readMap(input, _ -> Codecs.readList(input, IdRange::read)));
+        Duration.ofMillis(input.readVarLong()),
+        Codecs.readMap(input, _ -> Codecs.readList(input, IdRange::read)));
   }
 
   public Optional<ViewStatus> findView(String name) {
@@ -42,7 +47,8 @@ public record ViewHostStatus(
 
   /** Returns none unless the host is ready, and its slices of the view have the fingerprint. */
   List<IdRange> listCoveredRanges(String viewName, long fingerprint) {
-    return isReady && findView(viewName).filter(view -> view.fingerprint() == fingerprint).isPresent()
+    return isReady
+            && findView(viewName).filter(view -> view.fingerprint() == fingerprint).isPresent()
         ? coveredRangesByView.getOrDefault(viewName, List.of())
         : List.of();
   }
@@ -55,6 +61,9 @@ public record ViewHostStatus(
     }
     Codecs.writeList(output, views, ViewStatus::write);
     output.writeVarLong(readyTime.toMillis());
- Codecs.writeMap(output, coveredRangesByView, (_, ranges) -> Codecs.writeList(output, ranges, IdRange::write));
+    Codecs.writeMap(
+        output,
+        coveredRangesByView,
+        (_, ranges) -> Codecs.writeList(output, ranges, IdRange::write));
   }
 }

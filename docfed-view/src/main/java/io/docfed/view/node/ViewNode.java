@@ -1,11 +1,7 @@
 package io.docfed.view.node;
 
-import io.docfed.rpc.Peer;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Closer;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
@@ -16,6 +12,7 @@ import io.docfed.definition.host.OtherReplicas;
 import io.docfed.definition.host.Retirement;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
+import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
@@ -27,7 +24,11 @@ import io.docfed.view.query.ViewQueryService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -132,8 +133,8 @@ public final class ViewNode implements AutoCloseable {
 
     OtherReplicas otherReplicas = new OtherReplicas(topology, node, transport);
     AtomicReference<Topology> currentTopology = new AtomicReference<>(topology);
- Map<Topology.Node, Peer> peersByNode = new ConcurrentHashMap<>();
- ViewHost previous = host;
+    Map<Topology.Node, Peer> peersByNode = new ConcurrentHashMap<>();
+    ViewHost previous = host;
     ViewHost next =
         new ViewHost(
             new ViewEnvironment(federation, sources, log),
@@ -141,7 +142,10 @@ public final class ViewNode implements AutoCloseable {
                 ViewLayout.listViews(federation, topology, Topology.Role.VIEW),
                 node.shardIndex(),
                 ViewLayout.countShards(topology),
-Replicas.of(otherReplicas, topology, node), () -> listOtherShardPeers(requireNonNull(currentTopology.get()), node, peersByNode, transport)),
+                Replicas.of(otherReplicas, topology, node),
+                () ->
+                    listOtherShardPeers(
+                        requireNonNull(currentTopology.get()), node, peersByNode, transport)),
             directory.resolve("views"),
             settings,
             previous);
@@ -162,14 +166,18 @@ Replicas.of(otherReplicas, topology, node), () -> listOtherShardPeers(requireNon
         later -> {
           sources.adoptTopology(later.topology());
           otherReplicas.update(later.topology());
- currentTopology.set(later.topology());
+          currentTopology.set(later.topology());
           transport.getBinding().advanceTo(later.getVersion());
 
           definitionHost.openGate(later, routes);
         };
   }
 
-  private static List<Peer> listOtherShardPeers(Topology topology, Topology.Node own, Map<Topology.Node, Peer> peersByNode, Transport transport) {
+  private static List<Peer> listOtherShardPeers(
+      Topology topology,
+      Topology.Node own,
+      Map<Topology.Node, Peer> peersByNode,
+      Transport transport) {
     return topology.getNodes(Topology.Role.VIEW).stream()
         .filter(other -> other.shardIndex() != own.shardIndex())
         .map(other -> peersByNode.computeIfAbsent(other, transport::connect))

@@ -1,8 +1,6 @@
 package io.docfed.view.query;
 
-import com.google.common.hash.Hashing;
 import io.docfed.mediator.read.Scan;
-import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
@@ -22,7 +20,6 @@ import io.docfed.planner.rewrite.Condition;
 import io.docfed.source.wire.SubqueryCodec;
 import io.docfed.view.ViewReader;
 import io.docfed.view.summary.HeaderBounds;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +51,6 @@ final class ViewCodec {
    * @param definitionHash of the caller's definition, which gives the field indexes their meaning
    */
   record Header(ViewReader.Request request, long definitionHash, boolean bulk) {}
-
-  
 
   static byte[] encodeRequest(Header header, ViewOperation<?> operation) {
     ByteWriter output = new ByteWriter(256);

@@ -62,8 +62,7 @@ public final class ViewQueryService implements AutoCloseable {
   public ViewQueryService(Federation federation, ViewReader reader) {
     evaluator = new ShardEvaluator(federation, reader);
     for (MaterializedView view : federation.getMaterializedViews()) {
-      definitionsByName.put(
-          view.name(), new Definition(view.schema(), view.hashContent()));
+      definitionsByName.put(view.name(), new Definition(view.schema(), view.hashContent()));
     }
   }
 

@@ -1,16 +1,14 @@
 package io.docfed.view.storage;
 
-import io.docfed.model.catalog.ViewContent;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.ViewContent;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
@@ -39,7 +37,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -60,7 +57,6 @@ public final class Slice implements AutoCloseable {
 
   private static final int SAMPLE_SIZE = 2048;
 
-  
   private final Path directory;
   private final Executor deleter;
   private final Store store;
@@ -72,15 +68,15 @@ public final class Slice implements AutoCloseable {
 
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile MaterializedView view;
- private volatile boolean isRetired;
- private volatile boolean isDiscarded;
+  private volatile boolean isRetired;
+  private volatile boolean isDiscarded;
   private volatile boolean isReleased;
   private volatile SliceDescriptor descriptor;
   private volatile SliceState state = new SliceState(LogPosition.START, 0, Map.of(), List.of());
   private volatile SourceStatistics statistics = SourceStatistics.UNKNOWN;
   private volatile SliceSummary summary = SliceSummary.UNKNOWN;
   private volatile long documentCount;
- private volatile long byteCount;
+  private volatile long byteCount;
   private volatile long measuredVersion = -1;
   private LogPosition savedPosition = LogPosition.START;
 
@@ -110,7 +106,7 @@ public final class Slice implements AutoCloseable {
     try {
       slice.readState();
       slice.imports.deleteStoredImports();
-      
+
       slice.measureContent();
       return slice;
     } catch (RuntimeException e) {
@@ -131,8 +127,9 @@ public final class Slice implements AutoCloseable {
     checkState(
         !getRange().isEmpty(), "the store in %s no longer covers the slice's range", directory);
     state = state.advance(savedPosition, versions.getPosition(), SliceJournal.readGaps(store));
+    ViewContent content = SliceJournal.findContent(store);
     checkState(
-        SliceJournal.findContent(store) instanceof ViewContent content && content.canServe(view.content()),
+        content != null && content.canServe(view.content()),
         "the store in %s was built for another definition, or by an earlier release",
         directory);
     summary = SliceSummary.readStored(store, view.schema().getHeader());
@@ -297,13 +294,15 @@ public final class Slice implements AutoCloseable {
 
   /**
    * Stops answering for {@code ids}, which are then built again. The slice keeps the larger of the
-   * ranges beside them if that has most of its documents or the slice is retired, and is otherwise discarded. The position
-   * may advance only afterwards.
+   * ranges beside them if that has most of its documents or the slice is retired, and is otherwise
+   * discarded. The position may advance only afterwards.
    */
   public synchronized void dropRange(IdRange ids, String reason) {
     long minDocumentCount = isRetired ? 0 : countDocuments(getRange()) / 2 + 1;
     IdRange retained =
-        IdRanges.subtract(getRange(), List.of(ids)).stream().max(Comparator.comparingLong(this::countDocuments)).orElse(null);
+        IdRanges.subtract(getRange(), List.of(ids)).stream()
+            .max(Comparator.comparingLong(this::countDocuments))
+            .orElse(null);
     if (retained == null || countDocuments(retained) < minDocumentCount) {
       discard(reason);
       return;
@@ -311,7 +310,7 @@ public final class Slice implements AutoCloseable {
     LOG.info("Narrowing {} to {}: {}", this, retained, reason);
     versions.writeJournal(SliceJournal.createRangeUpdate(retained));
     documentCount = countDocuments(retained);
- descriptor = descriptor.narrowRange(retained);
+    descriptor = descriptor.narrowRange(retained);
   }
 
   private long countDocuments(IdRange range) {
@@ -354,7 +353,10 @@ public final class Slice implements AutoCloseable {
     measuredVersion = version;
     statistics =
         SourceStatistics.of(view.source(), readLatest(new Subquery.Statistics(SAMPLE_SIZE)));
-    documentCount = IdRanges.contains(getRange(), statistics.getIdRange()) ? (long) statistics.getDocumentCount() : countDocuments(getRange());
+    documentCount =
+        IdRanges.contains(getRange(), statistics.getIdRange())
+            ? (long) statistics.getDocumentCount()
+            : countDocuments(getRange());
     try (Stream<Path> files = Files.walk(directory)) {
       byteCount = files.mapToLong(file -> file.toFile().length()).sum();
     } catch (IOException | UncheckedIOException e) {

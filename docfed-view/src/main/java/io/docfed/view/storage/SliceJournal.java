@@ -1,14 +1,14 @@
 package io.docfed.view.storage;
 
-import io.docfed.model.catalog.ViewContent;
-import java.util.Comparator;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.model.catalog.ViewContent;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
 import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,7 +22,7 @@ final class SliceJournal {
   private static final String POSITION_KEY = "view-position";
   private static final String RANGE_KEY = "view-range";
   private static final String CONTENT_KEY = "view-content";
- private static final String GAP_PREFIX = "view-gap/";
+  private static final String GAP_PREFIX = "view-gap/";
   private static final String IMPORT_PREFIX = "view-import/";
 
   private SliceJournal() {}
@@ -60,7 +60,8 @@ final class SliceJournal {
   /** Returns the gaps by ascending end. */
   static List<SliceState.Gap> readGaps(Store store) {
     List<SliceState.Gap> gaps = new ArrayList<>();
-    store.scanJournal(GAP_PREFIX, (_, value) -> gaps.add(SliceState.Gap.read(new ByteReader(value))));
+    store.scanJournal(
+        GAP_PREFIX, (_, value) -> gaps.add(SliceState.Gap.read(new ByteReader(value))));
     gaps.sort(Comparator.comparingLong(SliceState.Gap::end));
     return gaps;
   }

@@ -28,7 +28,7 @@ record SliceReader(Slice slice, IdRange range, long version) implements PinnedSl
   @Override
   public SliceSummary getSummary() {
     return slice.getSummary();
- }
+  }
 
   @Override
   public <R> R execute(Subquery<R> subquery, Deadline deadline) {

@@ -43,8 +43,8 @@ public final class StoredView implements AutoCloseable {
   /** Disjoint and ascending. A closed slice stays until the next addition. */
   private volatile List<Slice> slices = List.of();
 
- /** True from when a retired slice gives up a range until its replacement is listed. */
- private volatile boolean isReplacing;
+  /** True from when a retired slice gives up a range until its replacement is listed. */
+  private volatile boolean isReplacing;
 
   public StoredView(MaterializedView definition, Path directory) throws IOException {
     this.definition = definition;
@@ -99,21 +99,23 @@ public final class StoredView implements AutoCloseable {
   /** Takes ownership of the slice, which replaces retired ones in its range. */
   public synchronized void addSlice(Slice slice) {
     for (Slice other : listSlices()) {
-      if (other.isRetired() && !slice.isClosed() && IdRanges.overlap(other.getRange(), slice.getRange())) {
+      if (other.isRetired()
+          && !slice.isClosed()
+          && IdRanges.overlap(other.getRange(), slice.getRange())) {
         isReplacing = true;
- other.runOrDiscard(() -> other.dropRange(slice.getRange(), "a new slice replaces it"));
+        other.runOrDiscard(() -> other.dropRange(slice.getRange(), "a new slice replaces it"));
       }
     }
     List<Slice> all = new ArrayList<>(listSlices());
     if (all.stream().anyMatch(other -> IdRanges.overlap(other.getRange(), slice.getRange()))) {
       slice.discard("it overlaps another slice");
- isReplacing = false;
+      isReplacing = false;
       return;
     }
     all.add(slice);
     all.sort(Comparator.comparing(Slice::getRange, IdRanges.BY_START));
     slices = List.copyOf(all);
- isReplacing = false;
+    isReplacing = false;
   }
 
   public List<Slice> listSlices() {

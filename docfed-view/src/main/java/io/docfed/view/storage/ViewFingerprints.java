@@ -1,12 +1,12 @@
 package io.docfed.view.storage;
 
-import io.docfed.model.catalog.ViewContent;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.ViewContent;
 import io.docfed.model.subquery.Atom;
 import io.docfed.source.client.InitialRows;
 import java.nio.charset.StandardCharsets;
@@ -16,12 +16,11 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Identifies what a view holds apart from the commits: its filter and expressions, and the rows that its
- * external databases began with. Adding, widening or removing a source changes those without a
- * commit. Thread-safe.
+ * Identifies what a view holds apart from the commits: its filter and expressions, and the rows
+ * that its external databases began with. Adding, widening or removing a source changes those
+ * without a commit. Thread-safe.
  */
 public final class ViewFingerprints {
-  
 
   private record Entry(Map<String, byte[]> metadata, Map<String, Long> fingerprintsByView) {}
 

@@ -1,10 +1,10 @@
 package io.docfed.view.summary;
 
-import io.docfed.model.schema.Field;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
@@ -19,9 +19,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A superset of the header values in every version of a slice: the
- * bounds of numbers, and a Bloom filter for each nearly unique field. It only grows. Its records in
- * the store's journal are written atomically with the headers that they describe.
+ * A superset of the header values in every version of a slice: the bounds of numbers, and a Bloom
+ * filter for each nearly unique field. It only grows. Its records in the store's journal are
+ * written atomically with the headers that they describe.
  *
  * <p>Thread-safe. Headers are added before their version is published. Reads take no lock.
  */
@@ -35,18 +35,15 @@ public final class SliceSummary {
   /** A long addition releases the lock this often, for the follower. */
   private static final int HASHES_PER_LOCK = 4096;
 
-  
   private final List<KeyFilter> filters;
   private volatile HeaderBounds bounds;
   private boolean hasChangedBounds;
 
   SliceSummary(HeaderBounds bounds, List<KeyFilter> filters) {
-    
+
     this.bounds = bounds;
     this.filters = filters;
   }
-
-  
 
   public HeaderBounds getBounds() {
     return bounds;
@@ -165,9 +162,9 @@ public final class SliceSummary {
   }
 
   /** Reads the summary in the store's journal, without the filters of dropped fields. */
- public static SliceSummary readStored(Store store, Fragment header) {
+  public static SliceSummary readStored(Store store, Fragment header) {
 
-  List<SliceSummary> roots = new ArrayList<>();
+    List<SliceSummary> roots = new ArrayList<>();
     store.scanJournal(ROOT_KEY, (_, value) -> roots.add(readRoot(new ByteReader(value), header)));
     checkState(!roots.isEmpty(), "the store has no summary");
     for (KeyFilter filter : roots.getFirst().filters) {
@@ -192,7 +189,6 @@ public final class SliceSummary {
   private byte[] encodeRoot() {
     return Codecs.encode(
         output -> {
-          
           bounds.write(output);
           Codecs.writeList(
               output,

@@ -42,9 +42,7 @@ public final class SummaryScan {
     unreadRange = range;
   }
 
-  
-  public static SliceSummary createSummary(
-      MaterializedView view, Reader reader, IdRange range) {
+  public static SliceSummary createSummary(MaterializedView view, Reader reader, IdRange range) {
     List<Field> storedFields = view.source().views().getFirst().fields();
     List<KeyFilter> filters = new SummaryScan(view, reader, range).createFilters(storedFields);
     List<Field> fields =

@@ -1,17 +1,16 @@
 package io.docfed.view.node;
 
-import com.google.common.collect.Maps;
-import io.docfed.model.id.IdRange;
-import io.docfed.rpc.Peer;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.Credentials;
+import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -159,13 +159,22 @@ class ViewReplicaTest extends ViewFixture {
     startSources(Orders.CONFIG);
     importOrders(LongStream.range(0, 600));
     List<MaterializedView> views = sources.federation.getMaterializedViews();
-    try (ViewHost only = startHost("shard0", new ViewHost.Assignment(views, 0, 1, Replicas.NONE), SETTINGS)) {
+    try (ViewHost only =
+        startHost("shard0", new ViewHost.Assignment(views, 0, 1, Replicas.NONE), SETTINGS)) {
       waitUntilComplete(only);
     }
     Transport transport = register(new Transport(Credentials.ofSecret("s".repeat(64)), 1));
     List<Peer> peers =
         Stream.of(0, 1)
-            .map(shard -> new Topology.Node("shard" + shard, Topology.Role.VIEW, null, shard, "127.0.0.1", TestPorts.allocatePort()))
+            .map(
+                shard ->
+                    new Topology.Node(
+                        "shard" + shard,
+                        Topology.Role.VIEW,
+                        null,
+                        shard,
+                        "127.0.0.1",
+                        TestPorts.allocatePort()))
             .map(transport::connect)
             .toList();
     List<ViewHost> hosts = new ArrayList<>(List.of(startShard(peers, 0, transport)));
@@ -180,17 +189,31 @@ class ViewReplicaTest extends ViewFixture {
     waitUntil(
         () -> {
           assertThat(isRoutedCompletely(peers, hosts)).isTrue();
-          return checkRead(hosts.getFirst(), "all", sources.readSnapshot(), IdRange.below(DocumentId.of(300))).documentCount() == 0;
+          return checkRead(
+                      hosts.getFirst(),
+                      "all",
+                      sources.readSnapshot(),
+                      IdRange.below(DocumentId.of(300)))
+                  .documentCount()
+              == 0;
         });
-    assertThat(sources.fetchedIdCount.get()).as("the ids that were fetched instead of copied").isLessThan(1000);
+    assertThat(sources.fetchedIdCount.get())
+        .as("the ids that were fetched instead of copied")
+        .isLessThan(1000);
   }
 
-  private ViewHost startShard(List<Peer> peers, int shardIndex, Transport transport) throws IOException {
+  private ViewHost startShard(List<Peer> peers, int shardIndex, Transport transport)
+      throws IOException {
     Topology.Node node = peers.get(shardIndex).getNode();
     ViewHost host =
         startHost(
             node.name(),
-            new ViewHost.Assignment(sources.federation.getMaterializedViews(), shardIndex, 2, Replicas.NONE, () -> List.of(peers.get(1 - shardIndex))),
+            new ViewHost.Assignment(
+                sources.federation.getMaterializedViews(),
+                shardIndex,
+                2,
+                Replicas.NONE,
+                () -> List.of(peers.get(1 - shardIndex))),
             SETTINGS);
     Routes routes = new Routes();
     host.addRoutes(routes);
@@ -200,13 +223,20 @@ class ViewReplicaTest extends ViewFixture {
 
   /** Returns whether a mediator would find each id of the view at the node that it asks. */
   private boolean isRoutedCompletely(List<Peer> peers, List<ViewHost> hosts) {
-    Map<Peer, ViewHostStatus> statuses = Maps.toMap(peers.subList(0, hosts.size()), peer -> hosts.get(peers.indexOf(peer)).getStatus());
+    Map<Peer, ViewHostStatus> statuses =
+        Maps.toMap(
+            peers.subList(0, hosts.size()), peer -> hosts.get(peers.indexOf(peer)).getStatus());
     return new ShardRouting("all", hosts.getFirst().getFingerprint("all"), statuses)
         .listShards().stream()
             .allMatch(
                 shard ->
                     shard.isServed()
-                        && checkRead(hosts.get(peers.indexOf(shard.replicas().getFirst())), "all", sources.readSnapshot(), shard.range()).isComplete());
+                        && checkRead(
+                                hosts.get(peers.indexOf(shard.replicas().getFirst())),
+                                "all",
+                                sources.readSnapshot(),
+                                shard.range())
+                            .isComplete());
   }
 
   private static boolean isBuilt(ViewHost host, long snapshot) {

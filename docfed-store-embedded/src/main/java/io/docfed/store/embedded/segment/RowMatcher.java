@@ -17,6 +17,9 @@ public final class RowMatcher {
   /** The cost of testing the next row of a scan, in postings read. */
   private static final double SCAN_COST = 0.3;
 
+  /** The same for a string without a dictionary, which a test must decode. */
+  private static final double TEXT_SCAN_COST = 30;
+
   /** The cost of testing a row that has its page and its checksum block to itself. */
   static final double SCATTERED_TEST_COST = 45;
 
@@ -353,7 +356,12 @@ public final class RowMatcher {
   }
 
   private double estimateCostWithoutLists(double rowCount) {
-    return textLookup == null ? rowCount * SCAN_COST : textLookup.estimateCost(rowCount);
+    if (textLookup != null) {
+      return textLookup.estimateCost(rowCount);
+    }
+    boolean decodesEachRow =
+        !unsatisfiable && filters.length > 0 && filters[0].column() instanceof TextColumn;
+    return rowCount * (decodesEachRow ? TEXT_SCAN_COST : SCAN_COST);
   }
 
   private void chooseTextLookup() {

@@ -20,7 +20,7 @@ public record StoreSchema(Schema schema, Source source) {
   /** Returns the {@code _version} of the documents that an import attaches at the position. */
   public long toCommitNumber(long position) {
     return position / source.store().getViewOptions().positionsPerCommit();
- }
+  }
 
   public int getFragmentCount() {
     return schema.fragmentIndexCount();
@@ -89,11 +89,11 @@ public record StoreSchema(Schema schema, Source source) {
   private String describeDroppedParts() {
     int fieldCount =
         schema.fragments().stream()
-            .mapToInt(fragment -> fragment.rowWidth() - fragment.fields().size())
-            .sum() - source.store().getViewOptions().reservedFieldCount();
+                .mapToInt(fragment -> fragment.rowWidth() - fragment.fields().size())
+                .sum()
+            - source.store().getViewOptions().reservedFieldCount();
     return fieldCount > 0 || schema.fragmentIndexCount() > schema.fragments().size()
-
-  ? " dropped=" + (schema.fragmentIndexCount() - schema.fragments().size()) + "," + fieldCount
+        ? " dropped=" + (schema.fragmentIndexCount() - schema.fragments().size()) + "," + fieldCount
         : "";
   }
 }
