@@ -30,6 +30,20 @@ The archive's checksums chain the encoded records, and a Raft log may hold comma
 - A transaction of one document keeps the old encoding, under tag 0. So the old command for amendments needs no second form.
 - The old import commands decode to `UntypedImport`, which keeps its encoding and still invalidates every write. Clients get it as a fence, a baseline or an import, from `UntypedImports`.
 
+## Large values
+
+An update held its row twice, before and after, so one number beside 100 KB of text added 200 KB to each member.
+
+| change | bytes of that amendment |
+|---|--:|
+| before | 200,000 |
+| the after-image is a difference, for rows of every size | 100,000 |
+| values of 4 KiB or more in a before-image are stored once, by their SHA-256 | under 250, after the first |
+
+Omitting unchanged values was rejected, because a history shows whole rows, and an imported row has no earlier commit. The client asks the leader which values it lacks, which costs such an amendment one more round trip, and the leader puts them back into each answer. Captures are not deduplicated, because their values must [expire](log-retention.md). Neither are the uploaded chunks of large amendments.
+
+An ordinary amendment of 301 bytes was measured to write 4.7 KB on each member. That is about the one 4 KiB page that the sync of its Raft entry writes, so only [group commit](group-commit.md) lowers it.
+
 ## What broke
 
 A view's slice stored each missing document under the version at which it went missing, because a commit changed one document. With several, a restart forgot all but one of them, and a search then lacked a document. The test of transactions in views found it before any release could write one. The key now includes the id.

@@ -49,4 +49,8 @@ public record AmendmentBatch(
                     List.of(new DocumentWrite(documentId, member.info(), member.parts()))))
         .toList();
   }
+
+  public AmendmentBatch withMembers(List<Member> otherMembers) {
+    return new AmendmentBatch(documentId, readSnapshot, otherMembers, checksVersion);
+  }
 }

@@ -1,23 +1,18 @@
 package io.docfed.commitlog.client;
 
+import io.docfed.benchmark.workload.Amendment;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.AmendmentBatch;
-import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
-import io.docfed.commitlog.CommitsExpiredException;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.ImportChunkId;
-import io.docfed.commitlog.ImportedIds;
-import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogExpiry;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
@@ -31,23 +26,15 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
-import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.schema.Schema;
-import io.docfed.rpc.DefinitionBinding;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -55,20 +42,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations of {@link CommitLog}, composed from commands, queries and head reads. */
 final class CommitLogClient implements CommitLog {
-  private static final Duration ADVANCE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration UPLOAD_RETRY_TIMEOUT = Duration.ofMinutes(2);
-
-  /** How often a caller that waits for another's read of the metadata checks its deadline. */
-  private static final Duration METADATA_LOCK_TIMEOUT = Duration.ofMillis(50);
-
-  private record MetadataSnapshot(long version, Map<String, byte[]> entries) {}
-
-  private final Lock metadataLock = new ReentrantLock();
   private final HeadTracker tracker;
   private final LogConnection connection;
   private final CommitDecoder decoder;
   private final boolean tracksMetadata;
-  private volatile MetadataSnapshot metadata = new MetadataSnapshot(0, Map.of());
+  private final MetadataCache metadata;
+  private final CommitPageReader pages;
+  private final BulkChangeWriter bulkChanges;
 
   /** If tracksMetadata, each read of the head also brings {@link #getKnownMetadata} up to date. */
   CommitLogClient(HeadTracker tracker, LogConnection connection, boolean tracksMetadata) {
@@ -76,17 +56,20 @@ final class CommitLogClient implements CommitLog {
     this.tracker = tracker;
     this.connection = connection;
     decoder = new CommitDecoder(connection, tracker.getSchema());
+    metadata = new MetadataCache(connection);
+    pages = new CommitPageReader(this, connection, decoder, tracker);
+    bulkChanges = new BulkChangeWriter(this, connection);
   }
 
   @Override
   public LogHead readHead(Deadline deadline) {
     LogHead head = connection.readHead(deadline);
-    while (awaitAdvance(head.definitionVersion(), deadline)) {
+    while (tracker.awaitAdvance(head.definitionVersion(), deadline)) {
       head = connection.readHead(deadline);
     }
     tracker.getBinding().checkCovers(head.definitionVersion());
     if (tracksMetadata) {
-      var _ = readMetadata(head, deadline);
+      var _ = metadata.readVersion(head, deadline);
     }
     return head;
   }
@@ -146,74 +129,17 @@ final class CommitLogClient implements CommitLog {
 
   @Override
   public CommitPage readCommits(@Nullable String shardName, LogPosition after, Deadline deadline) {
-    return readPage(new Query.Commits(shardName, IdRange.ALL, after), deadline);
+    return pages.readPage(new Query.Commits(shardName, IdRange.ALL, after), deadline);
   }
 
   @Override
   public CommitPage readRangeCommits(IdRange range, LogPosition after, Deadline deadline) {
-    return readPage(new Query.Commits(null, range, after), deadline);
+    return pages.readPage(new Query.Commits(null, range, after), deadline);
   }
 
   @Override
   public void expectCommit(long number) {
     connection.expectCommit(number);
-  }
-
-  private CommitPage readPage(Query.Commits query, Deadline deadline) {
-    LogPosition after = query.after();
-    Query.Commits.Page page = connection.query(query, 0, deadline);
-    if (page.headNumber() < after.number()) {
-      // A deposed leader is behind too: only a quorum read can show that the log itself is.
-      long headNumber = readHead(deadline).snapshot().number();
-      if (headNumber < after.number()) {
-        throw new LogDivergedException(after, headNumber);
-      }
-      page = connection.query(query, after.number(), deadline);
-    }
-    if (after.number() < page.oldestPosition()) {
-      throw new CommitsExpiredException(after.number(), page.oldestPosition());
-    }
-    if (page.end() == null) {
-      throw new LogDivergedException(after, page.headNumber());
-    }
-    awaitBinding(page.definitionVersion(), deadline);
-    return new CommitPage(
-        Streams.zip(
-                page.records().stream(),
-                page.otherShardNames().stream(),
-                (record, names) ->
-                    decoder.decodeRecord(record).withOtherShardNames(Set.copyOf(names)))
-            .toList(),
-        page.end(),
-        page.horizon(),
-        page.headNumber());
-  }
-
-  /**
-   * Returns whether the binding lacked the version, and its owner has now adopted that in place.
-   */
-  private boolean awaitAdvance(long activeVersion, Deadline deadline) {
-    DefinitionBinding binding = tracker.getBinding();
-    if (binding.covers(activeVersion) || !binding.mayAdvance()) {
-      return false;
-    }
-    binding.reportChange(activeVersion);
-    Deadline.after(ADVANCE_TIMEOUT)
-        .pollUntil(
-            () -> binding.covers(activeVersion) || !binding.mayAdvance() || deadline.isExpired());
-    return binding.covers(activeVersion);
-  }
-
-  /** A follower whose node is unaffected by a new definition goes on within milliseconds. */
-  private void awaitBinding(long activeVersion, Deadline deadline) {
-    DefinitionBinding binding = tracker.getBinding();
-    if (binding.covers(activeVersion) || awaitAdvance(activeVersion, deadline)) {
-      return;
-    }
-    binding.reportChange(activeVersion);
-    Deadline.afterMillis(Query.POLL_MILLIS)
-        .pollUntil(() -> binding.covers(activeVersion) || deadline.isExpired());
-    binding.checkCovers(activeVersion);
   }
 
   @Override
@@ -234,7 +160,8 @@ final class CommitLogClient implements CommitLog {
   @Override
   public Decision commitAmendments(AmendmentBatch batch, Deadline deadline) {
     checkArgument(!batch.members().isEmpty(), "the batch for %s is empty", batch.documentId());
-    return connection.propose(new Command.Amend(batch), deadline);
+    return connection.propose(
+        new Command.Amend(LargeValues.storeValues(batch, connection, deadline)), deadline);
   }
 
   @Override
@@ -287,7 +214,7 @@ final class CommitLogClient implements CommitLog {
       IdRange idBounds,
       Predicate<DocumentId> isAdded,
       Deadline deadline) {
-    return commitBulkChange(
+    return bulkChanges.commitBulkChange(
         new CommitRecord.Baseline(baselineId, shardName, manifest, idBounds),
         checkedSnapshot,
         isAdded,
@@ -304,7 +231,7 @@ final class CommitLogClient implements CommitLog {
       Predicate<DocumentId> isImported,
       Consumer<Map<String, byte[]>> checkMetadata,
       Deadline deadline) {
-    return commitBulkChange(
+    return bulkChanges.commitBulkChange(
         new CommitRecord.Import(importId, manifestsByShard, idBounds),
         checkedSnapshot,
         isImported,
@@ -312,117 +239,9 @@ final class CommitLogClient implements CommitLog {
         deadline);
   }
 
-  /** After a conflict, checks the later commits against the change and proposes it again. */
-  private long commitBulkChange(
-      CommitRecord.BulkChange change,
-      long checkedSnapshot,
-      Predicate<DocumentId> isImported,
-      Consumer<Map<String, byte[]>> checkMetadata,
-      Deadline deadline) {
-    LogPosition checked = LogPosition.createUnverified(checkedSnapshot);
-    while (true) {
-      Command command = new Command.CommitBulkChange(checked.number(), change);
-      Decision decision = connection.propose(command, deadline);
-      if (decision instanceof Decision.Accepted(long number)) {
-        return number;
-      }
-      if (decision instanceof Decision.Duplicate duplicate) {
-        return duplicate.number();
-      }
-      if (decision instanceof Decision.Aborted) {
-        throw createAbandonedError(change.id());
-      }
-      boolean hasFence = false;
-      CommitPage page;
-      do {
-        page = readCommits(null, checked, deadline);
-        for (Commit commit : page.commits()) {
-          switch (commit) {
-            case Commit.Import other when other.importId().equals(change.id()) -> {
-              return other.getNumber();
-            }
-            case Commit.Baseline other when other.baselineId().equals(change.id()) -> {
-              return other.getNumber();
-            }
-            case Commit.Import other
-                when change instanceof CommitRecord.Import own
-                    && ImportedIds.isListed(other)
-                    && ImportedIds.proveDisjoint(
-                        this, other, own.idBounds(), isImported, deadline) -> {}
-            case Commit.Import _, Commit.Baseline _ ->
-                throw new DocfedException(
-                    ErrorCode.VERSION_CONFLICT,
-                    "another import committed during this one, or a source was attached, as snapshot "
-                        + commit.getNumber());
-            case Commit.Fence _, Commit.DefinitionChange _ -> hasFence = true;
-            case Commit.BulkCapture capture -> checkNotCreated(capture, isImported);
-            case Commit.DocumentChanges changes -> {
-              for (Commit.Amendment amendment : changes.amendments()) {
-                checkNotCreated(amendment, isImported);
-                checkShardUnchanged(amendment, change);
-              }
-            }
-          }
-        }
-        checked = page.position();
-      } while (checked.number() < page.headNumber());
-      if (hasFence) {
-        checkMetadata.accept(readMetadata(deadline));
-      }
-    }
-  }
-
-  private static void checkNotCreated(
-      Commit.BulkCapture capture, Predicate<DocumentId> isImported) {
-    for (ShardChange change : capture.changes()) {
-      RowChange first = change.change().rows().getFirst();
-      if (first.fragmentIndex() == Schema.HEADER_INDEX
-          && first.before() == null
-          && isImported.test(change.change().id())) {
-        throw new DocfedException(
-            ErrorCode.ALREADY_EXISTS,
-            "source %s has added the document %s during the import"
-                .formatted(capture.sourceName(), change.change().id()));
-      }
-    }
-  }
-
-  private static void checkShardUnchanged(
-      Commit.Amendment amendment, CommitRecord.BulkChange change) {
-    if (change instanceof CommitRecord.Baseline baseline
-        && Iterables.any(
-            amendment.changes(), part -> part.shardName().equals(baseline.shardName()))) {
-      throw new DocfedException(
-          ErrorCode.VERSION_CONFLICT,
-          "commit %d has changed shard %s since its rows were checked"
-              .formatted(amendment.getNumber(), baseline.shardName()));
-    }
-  }
-
-  private static DocfedException createAbandonedError(String importId) {
-    return new DocfedException(
-        ErrorCode.VERSION_CONFLICT,
-        "import " + importId + " was inactive for too long, and has been abandoned: run it again");
-  }
-
   @Override
   public void uploadImportChunk(ImportChunkId id, byte[] bytes, Deadline deadline) {
-    Deadline retryDeadline = Deadline.after(UPLOAD_RETRY_TIMEOUT);
-    while (true) {
-      try {
-        if (connection.propose(new Command.UploadImport(id, bytes), deadline)
-            instanceof Decision.Aborted) {
-          throw createAbandonedError(id.importId());
-        }
-        return;
-      } catch (DocfedException e) {
-        if (e.getCode() != ErrorCode.COMMIT_LOG_UNAVAILABLE
-            || e instanceof LogDivergedException
-            || retryDeadline.isExpired()) {
-          throw e;
-        }
-      }
-    }
+    bulkChanges.uploadImportChunk(id, bytes, deadline);
   }
 
   @Override
@@ -450,22 +269,12 @@ final class CommitLogClient implements CommitLog {
             shardNames,
             IdRange.empty(requireNonNull(tracker.getSchema()).identityType()));
     // No commit follows this checkedSnapshot, so the log never rejects the fence.
-    return commitBulkChange(fence, Long.MAX_VALUE, _ -> false, _ -> {}, deadline);
+    return bulkChanges.commitBulkChange(fence, Long.MAX_VALUE, _ -> false, _ -> {}, deadline);
   }
 
   @Override
   public long commitShardFence(String shardName, Deadline deadline) {
     return commitFence(Set.of(shardName), deadline);
-  }
-
-  private static void checkNotCreated(
-      Commit.Amendment amendment, Predicate<DocumentId> isImported) {
-    if (amendment.info().kind() == AmendmentInfo.Kind.CREATE
-        && isImported.test(amendment.documentId())) {
-      throw new DocfedException(
-          ErrorCode.ALREADY_EXISTS,
-          "document " + amendment.documentId() + " was created during the import");
-    }
   }
 
   @Override
@@ -514,63 +323,17 @@ final class CommitLogClient implements CommitLog {
   @Override
   public void updateMetadata(
       Function<Map<String, byte[]>, Map<String, Optional<byte[]>>> editor, Deadline deadline) {
-    long updateId = UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
-    Command command;
-    do {
-      deadline.check();
-      MetadataSnapshot content = readMetadata(readHead(deadline), deadline);
-      command =
-          new Command.UpdateMetadata(updateId, content.version(), editor.apply(content.entries()));
-    } while (connection.propose(command, deadline) instanceof Decision.Conflict);
+    metadata.updateEntries(editor, () -> readHead(deadline), deadline);
   }
 
   @Override
   public Map<String, byte[]> readMetadata(Deadline deadline) {
-    return readMetadata(readHead(deadline), deadline).entries();
+    return metadata.readVersion(readHead(deadline), deadline).entries();
   }
 
   @Override
   public Map<String, byte[]> getKnownMetadata() {
-    return metadata.entries();
-  }
-
-  /** Concurrent callers share one read, because the map may take tens of megabytes. */
-  private MetadataSnapshot readMetadata(LogHead minimumHead, Deadline deadline) {
-    LogHead head = minimumHead;
-    while (metadata.version() < head.metadataVersion()) {
-      deadline.check();
-      if (!Uninterruptibles.tryLockUninterruptibly(metadataLock, METADATA_LOCK_TIMEOUT)) {
-        continue;
-      }
-      try {
-        if (metadata.version() < head.metadataVersion() && !refreshMetadata(head, deadline)) {
-          head = connection.readHead(deadline);
-        }
-      } finally {
-        metadataLock.unlock();
-      }
-    }
-    return metadata;
-  }
-
-  /** Returns false if the map is older than the head, or has changed between two pages. */
-  private boolean refreshMetadata(LogHead head, Deadline deadline) {
-    long number = head.snapshot().number();
-    Query.Metadata.MetadataPage page = connection.query(new Query.Metadata(""), number, deadline);
-    long version = page.version();
-    if (version < head.metadataVersion()) {
-      return false;
-    }
-    Map<String, byte[]> entries = new HashMap<>(page.entries());
-    for (String name = page.nextName(); name != null; name = page.nextName()) {
-      page = connection.query(new Query.Metadata(name), number, deadline);
-      if (page.version() != version) {
-        return false;
-      }
-      entries.putAll(page.entries());
-    }
-    metadata = new MetadataSnapshot(version, Collections.unmodifiableMap(entries));
-    return true;
+    return metadata.getKnownEntries();
   }
 
   @Override

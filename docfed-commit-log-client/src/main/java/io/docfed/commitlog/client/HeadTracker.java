@@ -1,5 +1,8 @@
 package io.docfed.commitlog.client;
 
+import io.docfed.model.Deadline;
+import java.time.Duration;
+
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
@@ -18,7 +21,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The newest head that a client has read. Leaders send only the difference from it. */
-final class HeadTracker {
+final class HeadTracker { private static final Duration ADVANCE_TIMEOUT = Duration.ofSeconds(5);
+
   private final Map<String, Integer> shardIndexes;
 
   private final @Nullable Schema schema;
@@ -56,7 +60,21 @@ final class HeadTracker {
     return binding;
   }
 
-  /** Returns the newest head that the binding covered when it was read. */
+    /**
+   * Returns whether the binding lacked the version, and its owner has now adopted that in place.
+   */
+  boolean awaitAdvance(long activeVersion, Deadline deadline) {
+    if (binding.covers(activeVersion) || !binding.mayAdvance()) {
+      return false;
+    }
+    binding.reportChange(activeVersion);
+    Deadline.after(ADVANCE_TIMEOUT)
+        .pollUntil(
+            () -> binding.covers(activeVersion) || !binding.mayAdvance() || deadline.isExpired());
+    return binding.covers(activeVersion);
+  }
+
+/** Returns the newest head that the binding covered when it was read. */
   LogHead getCoveredHead() {
     return coveredHead;
   }

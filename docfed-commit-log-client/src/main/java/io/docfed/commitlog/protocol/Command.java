@@ -72,6 +72,9 @@ public sealed interface Command {
   /** See {@link io.docfed.commitlog.LogExpiry#expireChanges}. */
   record ExpireChanges(long number, long definitionVersion) implements Command {}
 
+  /** Stores the values of {@link ChangePart.Deduplicated} parts permanently. */
+  record StoreValues(List<byte[]> values) implements Command {}
+
   /** Returns whether this is one of many large commands that follow each other. */
   default boolean isUpload() {
     return this instanceof Upload || this instanceof UploadImport || this instanceof UploadCapture;
@@ -159,6 +162,10 @@ public sealed interface Command {
         output.writeVarLong(number);
         output.writeVarLong(definitionVersion);
       }
+      case StoreValues(List<byte[]> values) -> {
+        output.writeByte(31);
+        Codecs.writeList(output, values, (value, _) -> output.writeByteArray(value));
+      }
       case AssignLogId(long logId) -> {
         output.writeByte(7);
         output.writeVarLong(logId);
@@ -212,6 +219,7 @@ public sealed interface Command {
       case 14 -> new Capture(CaptureRequest.read(input));
       case 16 -> new UploadCapture(CaptureChunk.read(input));
       case 30 -> new ExpireChanges(input.readVarLong(), input.readVarLong());
+      case 31 -> new StoreValues(Codecs.readList(input, ByteReader::readByteArray));
       default -> throw new IllegalArgumentException("unknown command tag " + tag);
     };
   }

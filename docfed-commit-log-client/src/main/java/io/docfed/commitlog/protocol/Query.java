@@ -1,5 +1,6 @@
 package io.docfed.commitlog.protocol;
 
+import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogExpiry;
@@ -61,6 +62,7 @@ public sealed interface Query<R> {
       case 27 -> new MirrorConditionAt(input.readString(), input.readVarLong());
       case 40 -> new ExpiryProgress(input.readVarLong());
       case 41 -> new ExpiredVersion(DocumentId.read(input));
+      case 42 -> new MissingValues(MissingValues.readHashes(input));
       default -> throw new IllegalArgumentException("unknown query tag " + tag);
     };
   }
@@ -275,6 +277,28 @@ public sealed interface Query<R> {
     @Override
     public Long readAnswer(ByteReader input) {
       return input.readVarLong();
+    }
+  }
+
+  /** Those of the hashes whose {@linkplain Command.StoreValues values} the log lacks. */
+  record MissingValues(List<HashCode> hashes) implements Query<List<HashCode>> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(42);
+      writeHashes(output, hashes);
+    }
+
+    @Override
+    public List<HashCode> readAnswer(ByteReader input) {
+      return readHashes(input);
+    }
+
+    public static void writeHashes(ByteWriter output, List<HashCode> hashes) {
+      Codecs.writeList(output, hashes, (hash, _) -> output.writeByteArray(hash.asBytes()));
+    }
+
+    public static List<HashCode> readHashes(ByteReader input) {
+      return Codecs.readList(input, _ -> HashCode.fromBytes(input.readByteArray()));
     }
   }
 

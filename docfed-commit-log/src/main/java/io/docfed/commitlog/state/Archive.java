@@ -232,6 +232,10 @@ public final class Archive {
     return new CaptureArchive(store, this);
   }
 
+  StoredValues getValues() {
+    return new StoredValues(store);
+  }
+
   public byte @Nullable [] findChunk(ChangePart.Chunk chunk) {
     return store.get(Table.CHUNKS.createKey(chunk));
   }

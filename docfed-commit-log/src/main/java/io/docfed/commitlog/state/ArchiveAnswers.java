@@ -2,6 +2,7 @@ package io.docfed.commitlog.state;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
@@ -95,6 +96,9 @@ public final class ArchiveAnswers {
         output.writeVarLong(state.getExpiredNumber());
         output.writeVarLong(archive.findAgedNumber(minAgeMillis));
       }
+      case Query.MissingValues(List<HashCode> hashes) ->
+          Query.MissingValues.writeHashes(
+              output, hashes.stream().filter(archive.getValues()::isMissing).toList());
       case Query.ExpiredVersion(DocumentId id) ->
           output.writeVarLong(archive.findExpiredVersion(id));
       case Query.DocumentVersions(IdList ids, long snapshot) ->
@@ -130,7 +134,8 @@ public final class ArchiveAnswers {
       Iterable<CommitRecord> retained =
           Iterables.concat(Iterables.transform(numbers, number -> listIfRetained(archive, number)));
       List<byte[]> encoded =
-          encodeRecords(retained, body -> archive.getCaptures().selectDocument(body, query.id()));
+          encodeRecords(
+              archive, retained, body -> archive.getCaptures().selectDocument(body, query.id()));
       if (!encoded.isEmpty() || numbers.isEmpty()) {
         return encoded;
       }
@@ -208,18 +213,18 @@ public final class ArchiveAnswers {
 
   private static List<byte[]> loadRecords(
       Archive archive, List<Long> numbers, UnaryOperator<CommitRecord.Body> selector) {
-    return encodeRecords(Lists.transform(numbers, archive::readRecord), selector);
+    return encodeRecords(archive, Lists.transform(numbers, archive::readRecord), selector);
   }
 
   /** Reads no record after the one that fills the answer. */
   private static List<byte[]> encodeRecords(
-      Iterable<CommitRecord> source, UnaryOperator<CommitRecord.Body> selector) {
+      Archive archive, Iterable<CommitRecord> source, UnaryOperator<CommitRecord.Body> selector) {
     List<byte[]> records = new ArrayList<>();
     long byteCount = 0;
     for (Iterator<CommitRecord> remaining = source.iterator();
         byteCount < MAX_ANSWER_BYTES && remaining.hasNext(); ) {
       CommitRecord whole = remaining.next();
-      CommitRecord.Body body = selector.apply(whole.body());
+      CommitRecord.Body body = archive.getValues().expandValues(selector.apply(whole.body()));
       byte[] bytes = new CommitRecord(whole.position(), whole.wallMillis(), body).encode();
       byteCount += bytes.length;
       records.add(bytes);

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.state;
 
+import com.google.common.hash.HashCode;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
@@ -68,6 +69,8 @@ enum Table {
   EXPIRED_CHECKSUMS('K'),
   /** A time of the log's clock to the last commit that was visible then. */
   COMMIT_TIMES('T'),
+  /** The hash of a large value to its encoding. */
+  VALUES('L'),
   /** Name to value. */
   METADATA('m'),
   /** Metadata version to the id of the conditional update that replaced it. */
@@ -103,6 +106,10 @@ enum Table {
     output.writeByte(tag);
     id.write(output);
     return output.toByteArray();
+  }
+
+  byte[] createKey(HashCode hash) {
+    return Bytes.concat(getStartKey(), hash.asBytes());
   }
 
   byte[] createKey(ChangePart.Chunk chunk) {

@@ -81,6 +81,10 @@ final class Transition {
       case Command.UpdateMetadata update -> updateMetadata(update);
       case Command.ExpireChanges request ->
           new ExpiryTransition(store, archive, state, writes).expireChanges(request);
+      case Command.StoreValues(List<byte[]> values) -> {
+        values.forEach(value -> writes.add(StoredValues.createEntry(value)));
+        yield new Decision.Accepted(0);
+      }
       case Command.AssignLogId(long logId) -> assignLogId(logId);
       case Command.SkipNumbers(long lostNumber) -> skipNumbers(lostNumber);
     };
@@ -273,7 +277,8 @@ final class Transition {
   }
 
   private boolean hasAllChunks(List<DocumentWrite> documents) {
-    return documents.stream().flatMap(DocumentWrite::listChunks).allMatch(this::isUploaded);
+    return documents.stream().flatMap(DocumentWrite::listChunks).allMatch(this::isUploaded)
+        && documents.stream().allMatch(archive.getValues()::hasAllValues);
   }
 
   private boolean isUploaded(ChangePart.Chunk chunk) {

@@ -13,6 +13,7 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.storage.MemoryKeyValueStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** A log of one member on the heap, which applies each command immediately. */
@@ -22,8 +23,11 @@ final class LocalConnection implements LogConnection {
   private final HeadTracker tracker;
   private final LongSupplier monotonicMillis;
   private final long startMillis;
+  private final Consumer<Command> commandListener;
 
-  LocalConnection(HeadTracker tracker, LongSupplier monotonicMillis) {
+  LocalConnection(
+      HeadTracker tracker, LongSupplier monotonicMillis, Consumer<Command> commandListener) {
+    this.commandListener = commandListener;
     this.tracker = tracker;
     this.monotonicMillis = monotonicMillis;
     startMillis = monotonicMillis.getAsLong();
@@ -37,6 +41,7 @@ final class LocalConnection implements LogConnection {
 
   @Override
   public synchronized Decision propose(Command command, Deadline deadline) {
+    commandListener.accept(command);
     Decision decision =
         stateMachine.apply(
             stateMachine.getArchive().getState().getAppliedIndex() + 1,

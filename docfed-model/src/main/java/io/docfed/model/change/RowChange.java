@@ -4,7 +4,9 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
+import io.docfed.model.value.Values;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 public record RowChange(int fragmentIndex, @Nullable Row before, @Nullable Row after) {
   /** Replaces the boolean before an after-image that is encoded as a difference. */
   private static final int DIFFERENCE_TAG = 2;
-
-  /** Smaller updates fit a log entry with two whole rows. */
-  private static final long MIN_DIFFERENCE_BYTES = 1 << 20;
 
   /**
    * Returns the change that deletes all rows of a fragment without listing them. It has no
@@ -54,7 +53,7 @@ public record RowChange(int fragmentIndex, @Nullable Row before, @Nullable Row a
     if (before != null) {
       before.write(output);
     }
-    if (before != null && after != null && estimateBytes() >= MIN_DIFFERENCE_BYTES) {
+    if (before != null && after != null) {
       output.writeByte(DIFFERENCE_TAG);
       after.writeDifference(output, before);
       return;
@@ -75,5 +74,21 @@ public record RowChange(int fragmentIndex, @Nullable Row before, @Nullable Row a
           default -> Row.read(input);
         };
     return new RowChange(fragmentIndex, before, after);
+  }
+
+  /** Skips one encoded change, and gives the listener the byte range of each value before it. */
+  public static void scanBeforeValues(
+      ByteReader input, BiConsumer<Integer, Integer> rangeListener) {
+    int start = input.getPosition();
+    ByteReader row = new ByteReader(input.getArray(), start, input.getRemaining());
+    var _ = read(input);
+    var _ = row.readVarInt();
+    for (int remainingCount = row.readBoolean() ? row.readLength() : 0;
+        remainingCount > 0;
+        remainingCount--) {
+      int valueStart = row.getPosition();
+      var _ = Values.read(row);
+      rangeListener.accept(valueStart, row.getPosition());
+    }
   }
 }
