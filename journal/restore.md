@@ -79,3 +79,17 @@ Sequences advance in every write, because no code of docfed runs at a release. `
 Replicas used to compare item counts, so that a backup without headerless items stayed usable where no replica had them. A shard with one replica compared nothing. The upgrade now always commits a checksum of the item keys, at the cost of one scan of them (not timed), and the comparison only selects the replica that records it. Recording it only where headerless items exist was rejected: a create may have given them a header since the backup.
 
 A restore of the whole cluster also restores a log without that checksum. There, the backup's own files show which documents have no row in the source's part of the header. Whether they had items is unknown, so the refusal can be a false alarm, and has an option.
+
+## Increments and points in time
+
+Losing two log disks lost everything since the last full backup.
+
+| option | outcome |
+|---|---|
+| Archive the Raft entries, and apply them again | Exact for every command, but the Raft log keeps only 128 to 256 MB, so an archiver that stops for a day breaks the chain. |
+| Copy the whole archive, and rewind it | The state has no undo, and each copy costs the whole history. |
+| **Archive the commit records with their chunks** | Chosen. The archive keeps them permanently. |
+
+A restore appends each record through the state machine, which rebuilds the indexes and computes the checksum again. So a missing, foreign or damaged file cannot pass. The sources then replay from the restored log, as after any restart.
+
+A record does not hold a capture's checkpoint, a baseline's rows or the metadata of a definition, so such a commit ends the chain with an error. Encryption and S3 were not built.

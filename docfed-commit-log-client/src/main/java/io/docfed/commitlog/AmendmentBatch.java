@@ -51,6 +51,6 @@ public record AmendmentBatch(
   }
 
   public AmendmentBatch withMembers(List<Member> otherMembers) {
-    return new AmendmentBatch(documentId, readSnapshot, otherMembers, checksVersion);
+    return new AmendmentBatch(documentId, readSnapshot, otherMembers, checksVersion, attemptId);
   }
 }

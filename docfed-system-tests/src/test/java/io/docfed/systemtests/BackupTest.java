@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
+import io.docfed.commitlog.raft.CommitSegments;
 import io.docfed.storage.FileDamage;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
@@ -123,6 +124,61 @@ class BackupTest {
       assertNumberIsRefused(lostNumber);
       assertNumberIsRefused(thirdLostNumber);
     }
+  }
+
+  @Test
+  void incrementalBackupRestoresToASnapshotATimeOrItsEnd() throws Exception {
+    try (ProcessCluster started = new ProcessCluster(new CustomsConfig(1).toTree())) {
+      cluster = started;
+      cluster.runUp("--import", writeDossier(1)).requireSuccess();
+      client = cluster.createClient(0);
+      long beforeBackup = setDuty(1, "2.00");
+      setDuty(1, "3.00");
+      String backup = cluster.resolvePath("backup").toString();
+      cluster.runCommand("backup", "--output", backup).requireSuccess();
+      cluster.runCommand("import", writeDossier(2)).requireSuccess();
+      setDuty(2, "4.00");
+      cluster.runCommand("backup", "--incremental", "--output", backup).requireSuccess();
+      long middle = setDuty(1, "5.00");
+      JsonNode atMiddle = readAllDossiers();
+      String middleTime =
+          client
+              .sendGet("/v1/documents/dossiers/1/history")
+              .requireSuccess()
+              .at("/amendments/0/time")
+              .asText();
+      long last = setDuty(2, "6.00");
+      JsonNode atEnd = readAllDossiers();
+      cluster.runCommand("backup", "--incremental", "--output", backup).requireSuccess();
+      setDuty(2, "7.00");
+
+      cluster.runCommand("cluster", "down").requireSuccess();
+      MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
+      assertThat(restoreUntil(backup, "" + beforeBackup)).contains("precedes the backup");
+      assertThat(restoreUntil(backup, "" + (last + 1))).contains("ends at snapshot " + last);
+      assertThat(restoreUntil(backup, "2999-01-01T00:00:00Z")).contains("does not reach");
+      assertThat(restoreUntil(backup, middleTime)).contains("at snapshot " + middle + ";");
+      cluster.runUp().requireSuccess();
+      assertThat(readAllDossiers()).isEqualTo(atMiddle).hasSize(2);
+      assertThat(cluster.runCommand("backup", "--incremental", "--output", backup).standardError())
+          .contains("before a restore");
+      restoreCluster(backup);
+      assertThat(readAllDossiers()).isEqualTo(atEnd);
+
+      cluster.runCommand("cluster", "down").requireSuccess();
+      Files.delete(new CommitSegments(Path.of(backup, "commits")).listFiles().getFirst());
+      assertThat(restoreUntil(backup, "" + middle)).contains("an earlier file is missing");
+    }
+  }
+
+  private String writeDossier(long id) throws IOException {
+    String line =
+        new DossierBuilder(id, "P01").addLineItem("0101210000", "1.00").build().toString();
+    return Files.writeString(cluster.resolvePath(id + ".jsonl"), line).toString();
+  }
+
+  private String restoreUntil(String backup, String point) throws Exception {
+    return cluster.runCommand("restore", "--from", backup, "--until", point).standardError();
   }
 
   /** The directories of a failed restore must not start as a new cluster. */

@@ -37,6 +37,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,7 +55,7 @@ public final class BackupCommand implements Callable<Integer> {
       names = "--output",
       required = true,
       paramLabel = "BACKUP",
-      description = "A new or empty directory.")
+      description = "A new or empty directory, or with --incremental a backup.")
   private Path outputDirectory = Path.of("");
 
   @Option(
@@ -63,6 +64,15 @@ public final class BackupCommand implements Callable<Integer> {
           "Accept that the backup lacks the unmapped columns and properties of managed databases.")
   private boolean mappedFieldsOnly;
 
+  @Option(names = "--incremental", description = "Add the later commits to the backup in BACKUP.")
+  private boolean isIncremental;
+
+  @Option(
+      names = "--every",
+      paramLabel = "S",
+      description = "With --incremental: keep running, and add them every S seconds.")
+  private @Nullable Integer intervalSeconds;
+
   private final Progress progress = new Progress("backup");
   private final AtomicLong byteCount = new AtomicLong();
 
@@ -70,6 +80,16 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
 
     BackupDirectory backup = new BackupDirectory(outputDirectory);
+    if (intervalSeconds != null && (!isIncremental || intervalSeconds < 1)) {
+      throw new CommandException("--every needs --incremental, and at least 1 second");
+    }
+    if (isIncremental) {
+      try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
+        new IncrementalBackup(cluster, backup)
+            .addCommits(intervalSeconds == null ? null : Duration.ofSeconds(intervalSeconds));
+      }
+      return 0;
+    }
     backup.checkEmpty();
     try (LocalCluster cluster = LocalCluster.openActive(dataDirectory.getPath());
         CommitLog log =

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
+import io.docfed.commitlog.raft.CommitSegments;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.plan.DefinitionPlanner;
 import io.docfed.model.catalog.Federation;
@@ -34,6 +35,10 @@ record BackupDirectory(Path path) {
 
   Path getLogFile() {
     return path.resolve("commit-log.zip");
+  }
+
+  CommitSegments getSegments() {
+    return new CommitSegments(path.resolve("commits"));
   }
 
   Path getFederationFile() {

@@ -11,8 +11,8 @@ import java.nio.file.Path;
 final class BackupLog implements SurvivingLog, AutoCloseable {
   private final BackupArchive backup;
 
-  BackupLog(BackupDirectory directory, Path scratchDirectory) throws IOException {
-    backup = new BackupArchive(directory.getLogFile(), scratchDirectory);
+  BackupLog(Path logFile, Path scratchDirectory) throws IOException {
+    backup = new BackupArchive(logFile, scratchDirectory);
   }
 
   @Override

@@ -165,7 +165,7 @@ public final class RecoverCommand implements Callable<Integer> {
       LocalCluster cluster, @Nullable BackupDirectory backup, RestoreTargets targets)
       throws IOException {
     Path scratch = targets.getScratchDirectory();
-    try (BackupLog log = backup == null ? null : new BackupLog(backup, scratch)) {
+    try (BackupLog log = backup == null ? null : new BackupLog(backup.getLogFile(), scratch)) {
       return DatabaseSurvey.run(
           cluster,
           log == null ? SurvivingLog.EMPTY : log,

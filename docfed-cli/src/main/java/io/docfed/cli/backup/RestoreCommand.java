@@ -17,6 +17,7 @@ import io.docfed.rpc.Topology;
 import io.docfed.source.node.recovery.SurvivingDatabase;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,12 @@ public final class RestoreCommand implements Callable<Integer> {
           "With --all: source nodes to leave as they are, such as those whose database has its own backup.")
   private List<String> excludedNames = new ArrayList<>();
 
+  @Option(
+      names = "--until",
+      paramLabel = "SNAPSHOT|TIMESTAMP",
+      description = "Like --all, and omit the backup's incremental commits after that point.")
+  private @Nullable String until;
+
   @Mixin private RestoreOptions options = new RestoreOptions();
 
   @Parameters(paramLabel = "NODE", description = "The source nodes to restore.")
@@ -71,6 +78,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    RestorePoint point = RestorePoint.parse(until);
+    restoresAllNodes |= until != null;
     if (restoresAllNodes != nodeNames.isEmpty()) {
       throw new CommandException("give either the names of source nodes or --all");
     }
@@ -97,22 +106,34 @@ public final class RestoreCommand implements Callable<Integer> {
                   ? RestoreTargets.listLocalNodes(cluster)
                   : listNamedNodes(cluster, nodeNames));
       nodes.removeAll(keptNodes);
+      Path scratchDirectory = cluster.getDirectory().getRunDirectory().resolve("restored-log");
+      RestorePoint.RestoredLog restoredLog =
+          restoresAllNodes ? point.createLog(backup, scratchDirectory) : null;
+      Path logFile = restoredLog == null ? backup.getLogFile() : restoredLog.file();
       try (RestoreTargets targets = new RestoreTargets(cluster, nodes);
           RunningLogCheck logCheck = restoresAllNodes ? null : RunningLogCheck.connect(cluster)) {
         targets.claimLogDirectories();
         List<ShardRestore> shards = selectShards(context, targets, keptNodes);
         ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::checkTarget);
-        checkKeptNodes(cluster, backup, targets, keptNodes);
+        checkKeptNodes(cluster, backup, logFile, targets, keptNodes);
         if (logCheck != null) {
           logCheck.checkPositions(shards);
         }
 
         Progress progress = new Progress("restore");
-        int nodeCount = targets.fillNodes(backup.getLogFile(), shards, progress);
+        int nodeCount = targets.fillNodes(logFile, shards, progress);
         if (logCheck != null) {
           logCheck.checkBaselines(shards);
         }
-        progress.finish(nodeCount + " nodes at snapshot " + snapshot + "; start them now");
+        progress.finish(
+            nodeCount
+                + " nodes at snapshot "
+                + (restoredLog == null ? snapshot : restoredLog.snapshot())
+                + "; start them now");
+      } finally {
+        if (restoredLog != null) {
+          DurableFiles.deleteDirectory(scratchDirectory);
+        }
       }
     }
     if (restoresAllNodes) {
@@ -170,12 +191,16 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** A node never becomes ready with a commit that the restored log lacks. */
   private static void checkKeptNodes(
-      LocalCluster cluster, BackupDirectory backup, RestoreTargets targets, List<NodeConfig> nodes)
+      LocalCluster cluster,
+      BackupDirectory backup,
+      Path logFile,
+      RestoreTargets targets,
+      List<NodeConfig> nodes)
       throws IOException {
     if (nodes.isEmpty()) {
       return;
     }
-    try (BackupLog log = new BackupLog(backup, targets.getScratchDirectory())) {
+    try (BackupLog log = new BackupLog(logFile, targets.getScratchDirectory())) {
       List<String> newerStores = new ArrayList<>();
       for (NodeConfig node : nodes) {
         Path directory = cluster.getDirectory().getNodeDirectory(node.getName());

@@ -35,6 +35,9 @@ public final class Methods {
   /** Nothing in, one byte out, which is 1 if the member leads. */
   public static final int PING_LEADER = 11;
 
+  /** The least commit number and a position in, a stream of the later commits out. */
+  public static final int BACKUP_COMMITS = 12;
+
   /** The first of the numbers that carry Raft's own messages. */
   public static final int FIRST_RAFT_METHOD = 20;
 

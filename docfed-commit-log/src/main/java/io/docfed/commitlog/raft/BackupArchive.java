@@ -4,15 +4,18 @@ import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.storage.DurableFiles;
 import io.docfed.storage.RocksKeyValueStore;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.Deflater;
+import java.util.zip.ZipOutputStream;
 
 /** Reads the commits of a {@link CommitLogBackup} file without restoring a member. */
 public final class BackupArchive implements AutoCloseable {
   private final Path scratchDirectory;
   private final RocksKeyValueStore store;
-  private final Archive archive;
+  private final LogStateMachine stateMachine;
 
   /** Extracts the file into scratchDirectory, which is replaced now and deleted by close. */
   public BackupArchive(Path file, Path scratchDirectory) throws IOException {
@@ -27,11 +30,26 @@ public final class BackupArchive implements AutoCloseable {
     }
     store = ArchiveStores.open(scratchDirectory.resolve("archive"), _ -> {});
     store.restoreCheckpoint(extracted);
-    archive = new LogStateMachine(store).getArchive();
+    stateMachine = new LogStateMachine(store);
   }
 
   public Archive getArchive() {
-    return archive;
+    return stateMachine.getArchive();
+  }
+
+  LogStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  /** Writes the current content as a {@link CommitLogBackup} file. */
+  void writeBackup(Path file) throws IOException {
+    Path checkpoint = scratchDirectory.resolve("checkpoint");
+    store.createCheckpoint(checkpoint);
+    try (ZipOutputStream zip =
+        new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+      zip.setLevel(Deflater.NO_COMPRESSION);
+      CommitLogBackup.addFiles(checkpoint, zip);
+    }
   }
 
   @Override

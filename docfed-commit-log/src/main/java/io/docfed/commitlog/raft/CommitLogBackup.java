@@ -189,12 +189,16 @@ public final class CommitLogBackup {
         damageListener.accept(e);
         throw e;
       }
-      for (Path path : MoreFiles.listFiles(checkpoint)) {
-        zip.putNextEntry(new ZipEntry(path.getFileName().toString()));
-        Files.copy(path, zip);
-      }
+      addFiles(checkpoint, zip);
     } finally {
       DurableFiles.deleteDirectory(scratch);
+    }
+  }
+
+  static void addFiles(Path checkpoint, ZipOutputStream zip) throws IOException {
+    for (Path path : MoreFiles.listFiles(checkpoint)) {
+      zip.putNextEntry(new ZipEntry(path.getFileName().toString()));
+      Files.copy(path, zip);
     }
   }
 

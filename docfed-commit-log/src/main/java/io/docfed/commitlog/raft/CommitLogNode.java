@@ -189,6 +189,9 @@ public final class CommitLogNode implements AutoCloseable {
       closers.push(
           Thread.ofPlatform().daemon().name("leader-monitor").start(leaderMonitor)::interrupt);
       routes.addStream(
+          Methods.BACKUP_COMMITS,
+          call -> CommitArchiver.sendCommits(call, stateMachine.getArchive()));
+      routes.addStream(
           Methods.BACKUP,
           call ->
               CommitLogBackup.sendArchive(

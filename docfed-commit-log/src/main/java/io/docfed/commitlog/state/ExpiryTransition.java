@@ -104,7 +104,7 @@ final class ExpiryTransition {
         deleteRecord(record, capture.sourceName());
       }
       // All its shards are mirrors, so this is a first load.
-      case CommitRecord.Import load -> {
+      case CommitRecord.Import load when !load.manifestsByShard().isEmpty() -> {
         return tryDeleteChunks(load.id(), _ -> work += MAX_WORK / 64);
       }
       default -> {}

@@ -111,6 +111,19 @@ final class Transition {
     return state;
   }
 
+  /** Appends a commit that another copy of this log has decided. */
+  void replayCommit(CommitRecord.Body body) {
+    if (body instanceof CommitRecord.Transaction transaction) {
+      putNumber(
+          Table.AMENDMENTS.createKey(transaction.writes().getFirst().info().amendmentId()),
+          appendChanges(transaction));
+    } else {
+      String id = ((CommitRecord.BulkChange) body).id();
+      putNumber(Table.IMPORTS.createKey(id), appendBulkChange(body));
+      imports.endUpload(id);
+    }
+  }
+
   private Decision assignLogId(long logId) {
     if (state.identity.id() == 0) {
       state.identity = new LogIdentity(logId, state.identity.origin());
