@@ -1,5 +1,7 @@
 package io.docfed.commitlog.client;
 
+import java.util.concurrent.ThreadLocalRandom;
+
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.commitlog.Decision;
@@ -47,7 +49,14 @@ final class RemoteConnection implements LogConnection {
 
   private record PendingCall(String leaderName, CompletableFuture<byte[]> response) {}
 
-  private final MemberPeers peers;
+  /** The mean wait of a failed poll whose commits no request is waiting for. */
+private static final long IDLE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+private final MemberPeers peers;
+
+/** Ends the waits of failed polls. */
+private volatile CompletableFuture<Boolean> pollDemand = new CompletableFuture<>();
+
   private final QuorumReader reader;
 
   private final Set<PendingCall> pendingCalls = ConcurrentHashMap.newKeySet();
@@ -61,7 +70,17 @@ final class RemoteConnection implements LogConnection {
     reader = new QuorumReader(peers, tracker, this::redirectCalls);
   }
 
-  private void redirectCalls(String leaderName) {
+  private void resumePolls() {
+CompletableFuture<Boolean> demand = pollDemand;
+pollDemand = new CompletableFuture<>();
+demand.complete(true); }
+
+/** When a leader dies, all followers' searches for the next would take the cores from its election. */
+private void awaitPollDemand(Deadline deadline) {
+CompletableFuture<Boolean> demand = pollDemand;
+if (!isExpectingPage.get()) { var _ = poll(demand, ThreadLocalRandom.current().nextLong(IDLE_RETRY_DELAY_NANOS / 2, IDLE_RETRY_DELAY_NANOS * 3 / 2), deadline); } }
+
+private void redirectCalls(String leaderName) { resumePolls();
     for (PendingCall call : pendingCalls) {
       if (!call.leaderName().equals(leaderName)) {
         call.response().completeExceptionally(createUnavailableException("its leader has changed"));
@@ -71,7 +90,7 @@ final class RemoteConnection implements LogConnection {
 
   @Override
   public void expectCommit(long number) {
-    if (number > polledHeadNumber && isExpectingPage.compareAndSet(false, true)) {
+    if (number > polledHeadNumber && isExpectingPage.compareAndSet(false, true)) { resumePolls();
       schedulePageCheck(pageCount.get(), System.nanoTime());
     }
   }
@@ -118,7 +137,7 @@ final class RemoteConnection implements LogConnection {
   public Decision propose(Command command, Deadline deadline) {
     TrafficClass trafficClass = command.isUpload() ? TrafficClass.BULK : TrafficClass.INTERACTIVE;
     return DecisionCodec.decodeDecision(
-        callLeader(trafficClass, Methods.PROPOSE, command.encode(), LEADER_CHECK_NANOS, deadline));
+        callLeader(trafficClass, Methods.PROPOSE, command.encode(), /* isPoll= */ false, deadline));
   }
 
   @Override
@@ -128,14 +147,10 @@ final class RemoteConnection implements LogConnection {
             ? TrafficClass.BULK
             : TrafficClass.INTERACTIVE;
     byte[] request = query.encodeRequest(minimumNumber);
-    long checkNanos =
-        LEADER_CHECK_NANOS
-            + (query instanceof Query.Commits
-                ? TimeUnit.MILLISECONDS.toNanos(Query.POLL_MILLIS)
-                : 0);
+    
     R answer =
         query.readAnswer(
-            new ByteReader(callLeader(trafficClass, Methods.QUERY, request, checkNanos, deadline)));
+            new ByteReader(callLeader(trafficClass, Methods.QUERY, request, query instanceof Query.Commits, deadline)));
     if (answer instanceof Query.Commits.Page page) {
       polledHeadNumber = page.headNumber();
       pageCount.incrementAndGet();
@@ -144,7 +159,7 @@ final class RemoteConnection implements LogConnection {
   }
 
   private byte[] callLeader(
-      TrafficClass trafficClass, int method, byte[] request, long checkNanos, Deadline deadline) {
+      TrafficClass trafficClass, int method, byte[] request, boolean isPoll, Deadline deadline) { long checkNanos = LEADER_CHECK_NANOS + (isPoll ? TimeUnit.MILLISECONDS.toNanos(Query.POLL_MILLIS) : 0);
     long expiryNanos = System.nanoTime() + UNAVAILABLE_TIMEOUT.toNanos();
     if (reader.getLeaderName() == null) {
       readHead(deadline, expiryNanos);
@@ -178,8 +193,7 @@ final class RemoteConnection implements LogConnection {
         }
         reason = e.getMessage();
         if (leaderName.equals(reader.getLeaderName())) {
-          LockSupport.parkNanos(RETRY_DELAY_NANOS);
-          readHead(deadline, expiryNanos);
+          if (isPoll) { awaitPollDemand(deadline); } LockSupport.parkNanos(RETRY_DELAY_NANOS); readHead(deadline, expiryNanos);
         }
       } finally {
         pendingCalls.remove(pending);

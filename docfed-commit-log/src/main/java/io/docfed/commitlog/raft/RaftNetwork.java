@@ -108,9 +108,10 @@ final class RaftNetwork {
           .start(() -> sendSnapshot(memberName, install, callback, timeoutMillis));
     } else if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
       sendVoteRequest(memberName, vote, callback);
-    } else {
-      sendMessage(memberName, request, callback, timeoutMillis);
-    }
+    } else if (request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0) {
+// Followers learn of commits only from heartbeats, and so apply many in one wake-up.
+sendMessage(memberName, append.toBuilder().setCommittedIndex(0).build(), callback, timeoutMillis);
+} else { sendMessage(memberName, request, callback, timeoutMillis); }
   }
 
   /** The candidate waits for a majority's answers, each of which may follow slow saves. */
