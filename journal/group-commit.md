@@ -141,3 +141,25 @@ average of 40 to 130, so the latencies are upper bounds.
 | CPU for one amendment, over all nodes | 5 to 7 ms |
 | One line of a 500,000-item dossier, against one of a 20-item dossier, one client, three runs | p50 15.9, 13.7 and 12.0 ms against 16.0, 14.0 and 12.1 ms |
 | Six concurrent creates, then drops, of 500,000 items (82 MB of JSON each) beside 300 searches/s on 300,000 dossiers: `benchmarks/large-writes.sh 300000 300`, one run | The creates took 18 s in all, and the drops 10 s. The searches' p99 was 24 and 55 ms, against 15 and 13 ms without them |
+
+## A fifth profile
+
+500 searches and 150 amendments a second on 100,000 dossiers, 37 processes on 4 shared cores, so with the first compiler only. One run of each build; CPU is from each thread's `schedstat`.
+
+| threads | ms/s | wake-ups/s |
+|---|--:|--:|
+| leader: event loops | 142 | 1,935 |
+| leader: applying, with the answers to polls | 55 | 204 |
+| leader: JRaft's other threads | 97 | 1,381 |
+| two followers: event loops | 106 | 1,196 |
+| two followers: appending | 65 | 1,075 |
+| two followers: applying | 74 | 267 |
+
+Applying one entry took 250 to 370 µs, which is the cost of waking a cold thread. No reader uses a follower's state, so appends no longer carry the commit index, and a follower applies what each heartbeat reports, every 80 ms. Its applying fell to 42 ms/s and 46 wake-ups, about 6% of the log's CPU. The second run was more starved, and so also batched more by itself.
+
+| not built | why |
+|---|---|
+| Followers answer polls | They learn of a commit later than the leader, which every search for that shard would wait for. The CPU would only move. |
+| Longer idle polls | The transport pings a silent connection every 400 ms, so the wake-ups would stay. An idle cluster of 37 processes uses 0.3 cores, a third of it in the log. |
+
+A commit already wakes only the followers of its shards or its id range.

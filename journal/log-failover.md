@@ -33,3 +33,9 @@ The first detector had two faults. It added the longest recent delay to its time
 ## Overlapping reads
 
 A caller waited for the read in flight and then for its own: 1.5 round trips on average. Now one more read may be in flight for each 0.7 ms of the shortest recent round trip, up to four. On loopback nothing changes. The gain on a real link was not measured.
+
+## In a cluster
+
+37 processes and the driver on 4 cores, 100,000 dossiers, 300 searches and 100 amendments a second. The p99 of the worst second was 165, 166 and 115 ms for three pauses of the leader, and under 50 ms for a follower's. No request missed.
+
+A kill took 676 ms. All 33 sources' polls fail at once then, and the probable cause is that their searches for a leader took the cores from the election. A failed poll now waits about 300 ms unless a request needs a commit.

@@ -1,7 +1,5 @@
 package io.docfed.commitlog.client;
 
-import io.docfed.benchmark.workload.Amendment;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 

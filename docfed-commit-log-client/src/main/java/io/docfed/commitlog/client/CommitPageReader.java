@@ -46,7 +46,8 @@ record CommitPageReader(
 
   /** A follower whose node is unaffected by a new definition goes on within milliseconds. */
   private void awaitBinding(long activeVersion, Deadline deadline) {
-    DefinitionBinding binding = tracker.getBinding(); if (binding.covers(activeVersion) || tracker.awaitAdvance(activeVersion, deadline)) {
+    DefinitionBinding binding = tracker.getBinding();
+    if (binding.covers(activeVersion) || tracker.awaitAdvance(activeVersion, deadline)) {
       return;
     }
     binding.reportChange(activeVersion);

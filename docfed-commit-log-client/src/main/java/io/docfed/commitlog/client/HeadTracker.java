@@ -1,13 +1,11 @@
 package io.docfed.commitlog.client;
 
-import io.docfed.model.Deadline;
-import java.time.Duration;
-
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.commitlog.protocol.HeadUpdate;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.RecentChanges;
@@ -15,13 +13,15 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.DefinitionBinding;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The newest head that a client has read. Leaders send only the difference from it. */
-final class HeadTracker { private static final Duration ADVANCE_TIMEOUT = Duration.ofSeconds(5);
+final class HeadTracker {
+  private static final Duration ADVANCE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Map<String, Integer> shardIndexes;
 
@@ -60,7 +60,7 @@ final class HeadTracker { private static final Duration ADVANCE_TIMEOUT = Durati
     return binding;
   }
 
-    /**
+  /**
    * Returns whether the binding lacked the version, and its owner has now adopted that in place.
    */
   boolean awaitAdvance(long activeVersion, Deadline deadline) {
@@ -74,7 +74,7 @@ final class HeadTracker { private static final Duration ADVANCE_TIMEOUT = Durati
     return binding.covers(activeVersion);
   }
 
-/** Returns the newest head that the binding covered when it was read. */
+  /** Returns the newest head that the binding covered when it was read. */
   LogHead getCoveredHead() {
     return coveredHead;
   }

@@ -1,7 +1,5 @@
 package io.docfed.commitlog.client;
 
-import java.util.concurrent.ThreadLocalRandom;
-
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.commitlog.Decision;
@@ -27,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,12 +49,12 @@ final class RemoteConnection implements LogConnection {
   private record PendingCall(String leaderName, CompletableFuture<byte[]> response) {}
 
   /** The mean wait of a failed poll whose commits no request is waiting for. */
-private static final long IDLE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long IDLE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-private final MemberPeers peers;
+  private final MemberPeers peers;
 
-/** Ends the waits of failed polls. */
-private volatile CompletableFuture<Boolean> pollDemand = new CompletableFuture<>();
+  /** Ends the waits of failed polls. */
+  private volatile CompletableFuture<Boolean> pollDemand = new CompletableFuture<>();
 
   private final QuorumReader reader;
 
@@ -71,16 +70,29 @@ private volatile CompletableFuture<Boolean> pollDemand = new CompletableFuture<>
   }
 
   private void resumePolls() {
-CompletableFuture<Boolean> demand = pollDemand;
-pollDemand = new CompletableFuture<>();
-demand.complete(true); }
+    CompletableFuture<Boolean> demand = pollDemand;
+    pollDemand = new CompletableFuture<>();
+    demand.complete(true);
+  }
 
-/** When a leader dies, all followers' searches for the next would take the cores from its election. */
-private void awaitPollDemand(Deadline deadline) {
-CompletableFuture<Boolean> demand = pollDemand;
-if (!isExpectingPage.get()) { var _ = poll(demand, ThreadLocalRandom.current().nextLong(IDLE_RETRY_DELAY_NANOS / 2, IDLE_RETRY_DELAY_NANOS * 3 / 2), deadline); } }
+  /**
+   * When a leader dies, all followers' searches for the next would take the cores from its
+   * election.
+   */
+  private void awaitPollDemand(Deadline deadline) {
+    CompletableFuture<Boolean> demand = pollDemand;
+    if (!isExpectingPage.get()) {
+      var _ =
+          poll(
+              demand,
+              ThreadLocalRandom.current()
+                  .nextLong(IDLE_RETRY_DELAY_NANOS / 2, IDLE_RETRY_DELAY_NANOS * 3 / 2),
+              deadline);
+    }
+  }
 
-private void redirectCalls(String leaderName) { resumePolls();
+  private void redirectCalls(String leaderName) {
+    resumePolls();
     for (PendingCall call : pendingCalls) {
       if (!call.leaderName().equals(leaderName)) {
         call.response().completeExceptionally(createUnavailableException("its leader has changed"));
@@ -90,7 +102,8 @@ private void redirectCalls(String leaderName) { resumePolls();
 
   @Override
   public void expectCommit(long number) {
-    if (number > polledHeadNumber && isExpectingPage.compareAndSet(false, true)) { resumePolls();
+    if (number > polledHeadNumber && isExpectingPage.compareAndSet(false, true)) {
+      resumePolls();
       schedulePageCheck(pageCount.get(), System.nanoTime());
     }
   }
@@ -147,10 +160,16 @@ private void redirectCalls(String leaderName) { resumePolls();
             ? TrafficClass.BULK
             : TrafficClass.INTERACTIVE;
     byte[] request = query.encodeRequest(minimumNumber);
-    
+
     R answer =
         query.readAnswer(
-            new ByteReader(callLeader(trafficClass, Methods.QUERY, request, query instanceof Query.Commits, deadline)));
+            new ByteReader(
+                callLeader(
+                    trafficClass,
+                    Methods.QUERY,
+                    request,
+                    query instanceof Query.Commits,
+                    deadline)));
     if (answer instanceof Query.Commits.Page page) {
       polledHeadNumber = page.headNumber();
       pageCount.incrementAndGet();
@@ -159,7 +178,9 @@ private void redirectCalls(String leaderName) { resumePolls();
   }
 
   private byte[] callLeader(
-      TrafficClass trafficClass, int method, byte[] request, boolean isPoll, Deadline deadline) { long checkNanos = LEADER_CHECK_NANOS + (isPoll ? TimeUnit.MILLISECONDS.toNanos(Query.POLL_MILLIS) : 0);
+      TrafficClass trafficClass, int method, byte[] request, boolean isPoll, Deadline deadline) {
+    long checkNanos =
+        LEADER_CHECK_NANOS + (isPoll ? TimeUnit.MILLISECONDS.toNanos(Query.POLL_MILLIS) : 0);
     long expiryNanos = System.nanoTime() + UNAVAILABLE_TIMEOUT.toNanos();
     if (reader.getLeaderName() == null) {
       readHead(deadline, expiryNanos);
@@ -193,7 +214,11 @@ private void redirectCalls(String leaderName) { resumePolls();
         }
         reason = e.getMessage();
         if (leaderName.equals(reader.getLeaderName())) {
-          if (isPoll) { awaitPollDemand(deadline); } LockSupport.parkNanos(RETRY_DELAY_NANOS); readHead(deadline, expiryNanos);
+          if (isPoll) {
+            awaitPollDemand(deadline);
+          }
+          LockSupport.parkNanos(RETRY_DELAY_NANOS);
+          readHead(deadline, expiryNanos);
         }
       } finally {
         pendingCalls.remove(pending);

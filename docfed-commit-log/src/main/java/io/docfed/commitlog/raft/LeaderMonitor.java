@@ -2,6 +2,7 @@ package io.docfed.commitlog.raft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.model.Deadline;
 import io.docfed.rpc.ServerCall;
@@ -22,6 +23,9 @@ final class LeaderMonitor implements Runnable {
   private final RaftStorage storage;
   private volatile String leaderName = "";
 
+  /** The last term in which this member has voted for another. */
+  private volatile long votedTerm;
+
   LeaderMonitor(NodeImpl node, MemberDirectory directory, RaftStorage storage) {
     this.node = node;
     this.directory = directory;
@@ -40,8 +44,12 @@ final class LeaderMonitor implements Runnable {
     }
   }
 
-  void recordGrantedPreVote() {
-    detector.recordGrantedPreVote(readClockMillis());
+  void recordGrantedVote(RpcRequests.RequestVoteRequest request) {
+    if (request.getPreVote()) {
+      detector.recordGrantedPreVote(readClockMillis());
+    } else {
+      votedTerm = request.getTerm();
+    }
   }
 
   void answerPing(ServerCall call) {
@@ -57,6 +65,8 @@ final class LeaderMonitor implements Runnable {
       boolean isActive =
           node.getNodeState() == State.STATE_FOLLOWER
               && directory.isMember()
+              // Only Raft's timers abandon an election, which a slow candidate may still win.
+              && (votedTerm != term || !leaderName.isEmpty())
               && storage.getElectionHold().getIdleNanos() > 0;
       if (term != storage.getTerm()) {
         term = storage.getTerm();

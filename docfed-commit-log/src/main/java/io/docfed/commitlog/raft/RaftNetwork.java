@@ -109,9 +109,12 @@ final class RaftNetwork {
     } else if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
       sendVoteRequest(memberName, vote, callback);
     } else if (request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0) {
-// Followers learn of commits only from heartbeats, and so apply many in one wake-up.
-sendMessage(memberName, append.toBuilder().setCommittedIndex(0).build(), callback, timeoutMillis);
-} else { sendMessage(memberName, request, callback, timeoutMillis); }
+      // Followers learn of commits only from heartbeats, and so apply many in one wake-up.
+      sendMessage(
+          memberName, append.toBuilder().setCommittedIndex(0).build(), callback, timeoutMillis);
+    } else {
+      sendMessage(memberName, request, callback, timeoutMillis);
+    }
   }
 
   /** The candidate waits for a majority's answers, each of which may follow slow saves. */
@@ -278,14 +281,17 @@ sendMessage(memberName, append.toBuilder().setCommittedIndex(0).build(), callbac
           case RequestVoteRequest request
               when !permitsVote(request) || isPrecededByOwnPreVote(request) ->
               createVoteRefusal();
-          case RequestVoteRequest request when request.getPreVote() -> {
-            Message answer = answerPreVote(node, request);
+          case RequestVoteRequest request -> {
+            Message answer =
+                request.getPreVote()
+                    ? answerPreVote(node, request)
+                    : node.handleRequestVoteRequest(request);
             if (answer instanceof RequestVoteResponse vote && vote.getGranted()) {
-              leaderMonitor.recordGrantedPreVote();
+              leaderMonitor.recordGrantedVote(request);
             }
             yield answer;
           }
-          case RequestVoteRequest request -> node.handleRequestVoteRequest(request);
+
           case Message request -> {
             hasServedSnapshotFile = true;
             verifiedSnapshotIndex = 0;
