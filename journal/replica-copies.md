@@ -43,3 +43,27 @@ The rest is probably the round trip under load and the flush, which began only a
 
 An emptied replica of the tariff, 646 MB, over that link at 3 ms and without traffic, from the start of the copy until the node was ready: 8.9, 8.9 and 8.2 s before, and 4.7 s in all three alternating runs after.
 At that rate, 137 MB/s, 20 GB take 2.5 minutes, which was not measured. This disk flushes too fast to show the gain of the overlapped flush by itself.
+
+## Concurrent ranges
+
+At full size a copy still ran at [47 MB/s](three-billion.md), with a third of one thread busy. The sender read, compressed and sent each 256 KB in turn, within a window of 1 MiB on one connection. So a cold disk's latency, a limit for each connection in a tunnel, and a long queue would each give that figure, and the run did not tell which. The new protocol removes all three: the receiver requests ranges as separate calls on four connections, and the sender reads and compresses them in parallel.
+
+| How many ranges are in flight | Result |
+|---|---|
+| A fixed 16 or more | Not built. On a full link, 4 MiB are 25 ms of queue in front of every search. |
+| By the queueing delay, as LEDBAT does | Not built. It would not grow if the delay comes from the machine's other traffic, which was one of the suspects. |
+| **Try a neighbouring size in each epoch** | Chosen. It grows while that gains 12%, and shrinks while that costs less, between 4 and 64. |
+
+An emptied replica of 647 MB, through a loopback device shaped to 160 MB/s, with the sender's responses delayed, without traffic and with its files in the page cache. Seconds from the start of the copy until the node was ready, in alternating runs on four cores of a busy machine:
+
+| Delay | One stream | Concurrent ranges | MB/s, medians |
+|---|---|---|---|
+| 3 ms | 5.6, 5.1, 5.6 | 4.9, 5.2, 4.8 | 116, then 132 |
+| 7 ms | 6.3, 6.4, 6.1 | 5.2, 5.4, 4.9 | 103, then 124 |
+| 20 ms | 14.2, 14.3, 14.1 | 6.1, 5.1, 5.5 | 46, then 117 |
+
+That is 73 to 82% of the link, including the window's growth and the opening of the store. The slowest run had 66%. A delay of 20 ms reproduces the 47 MB/s, which does not prove that it was the cause. A cold disk, real machines and the searches beside the copy were not measured.
+
+## A paused node lost its import
+
+A bulk connection fails after 3.6 s of silence. In the full-size load, a machine with 35% steal time regenerated a 20-minute shard three times. Imports and backups now have their own connection, which waits a minute once it is open. A reset still fails at once, and so does a machine that is down at the start.

@@ -5,12 +5,15 @@ import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
 import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.NodeConfig;
 import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,6 +51,23 @@ public final class ConnectionOptions {
     }
     ClusterConfig config = ClusterDirectory.open(dataDirectory.getPath()).loadConfig();
     return config.createClient(config.getNodes(Topology.Role.MEDIATOR).getFirst(), readToken());
+  }
+
+  /**
+   * Returns the mediator that the URL names, or else all of the cluster's. The caller closes them.
+   */
+  public Map<URI, MediatorClient> connectToAll() throws IOException {
+    if (url != null) {
+      return Map.of(url, connect());
+    }
+    ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
+    directory.tryRefreshPlacement();
+    ClusterConfig config = directory.loadConfig();
+    Map<URI, MediatorClient> clients = new LinkedHashMap<>();
+    for (NodeConfig mediator : config.getNodes(Topology.Role.MEDIATOR)) {
+      clients.put(config.getUrl(mediator), config.createClient(mediator, readToken()));
+    }
+    return clients;
   }
 
   public String readToken() throws IOException {

@@ -57,8 +57,7 @@ public final class Peer implements AutoCloseable {
       Deadline deadline,
       ResponseListener listener) {
     return startCall(
-        trafficClass,
-        new ClientCall(method, payload, deadline, QueryId.getCurrent(), false, listener));
+        trafficClass, createCall(method, payload, deadline, QueryId.getCurrent(), false, listener));
   }
 
   /**
@@ -72,8 +71,23 @@ public final class Peer implements AutoCloseable {
       Deadline deadline,
       long queryId,
       ResponseListener listener) {
-    return startCall(
-        trafficClass, new ClientCall(method, payload, deadline, queryId, true, listener));
+    return startCall(trafficClass, createCall(method, payload, deadline, queryId, true, listener));
+  }
+
+  private ClientCall createCall(
+      int method,
+      byte[] payload,
+      Deadline deadline,
+      long queryId,
+      boolean isIdempotent,
+      ResponseListener listener) {
+    return new ClientCall(
+        method,
+        payload,
+        deadline,
+        queryId,
+        isIdempotent,
+        CallObservers.decorate(listener, queryId, node, method, payload.length));
   }
 
   private ClientCall startCall(TrafficClass trafficClass, ClientCall call) {

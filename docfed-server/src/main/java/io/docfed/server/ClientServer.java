@@ -27,6 +27,7 @@ import io.docfed.server.http.Route;
 import io.docfed.server.net.ClientListeners;
 import io.docfed.server.postgres.PostgresProtocol;
 import io.docfed.server.request.AuditLog;
+import io.docfed.server.request.QueryTracer;
 import io.docfed.server.request.RequestTracker;
 import io.docfed.server.request.RevocationMonitor;
 import io.docfed.server.request.ServerMetrics;
@@ -62,6 +63,7 @@ public final class ClientServer implements AutoCloseable {
   private final ServerOptions options;
   private final ClientListeners listeners;
   private final @Nullable AuditLog auditLog;
+  private final @Nullable QueryTracer tracer;
   private final RequestTracker tracker;
   private final RevocationMonitor revocations;
   private final MonitoringEndpoints monitoring;
@@ -104,6 +106,14 @@ public final class ClientServer implements AutoCloseable {
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS));
     ServerMetrics metrics = new ServerMetrics(admission, listeners::getConnectionCount);
     tracker = new RequestTracker(admission, metrics, auditLog, options.slowQueryThreshold());
+    QueryTracer.Settings tracing = options.tracing();
+    tracer =
+        tracing == null
+            ? null
+            : new QueryTracer(
+                tracing,
+                settings.httpAddress().getHostString() + ":" + settings.httpAddress().getPort());
+    tracker.setTracer(tracer);
     revocations = new RevocationMonitor(tracker, authenticator);
     monitoring = new MonitoringEndpoints(commitLog, runtimes, tracker, metrics);
     runtimes.subscribe(
@@ -273,6 +283,9 @@ public final class ClientServer implements AutoCloseable {
   private void releaseResources() {
     revocations.close();
     listeners.close();
+    if (tracer != null) {
+      tracer.close();
+    }
     awaitIdle(Duration.ofSeconds(2));
     if (auditLog != null) {
       auditLog.close();

@@ -6,7 +6,9 @@ import io.docfed.mediator.admission.AdmissionLimits;
 import io.docfed.mediator.query.EarlyReadPolicy;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.server.auth.OidcSettings;
+import io.docfed.server.request.QueryTracer;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ public record ServerOptions(
     @Nullable ClientTls tls,
     boolean allowPlaintext,
     @Nullable OidcSettings oidc,
+    QueryTracer.@Nullable Settings tracing,
     AdmissionLimits limits,
     long documentCacheBytes,
     EarlyReadPolicy.Mode earlyReads,
@@ -49,6 +52,7 @@ public record ServerOptions(
         "tls",
         "allow_plaintext",
         "oidc",
+        "tracing",
         "interactive_slots",
         "bulk_slots",
         "memory_budget_mib",
@@ -70,6 +74,7 @@ public record ServerOptions(
         section.find("tls").map(node -> parseTls(node, baseDirectory)).orElse(null),
         section.find("allow_plaintext").map(ConfigNode::asBoolean).orElse(false),
         section.find("oidc").map(ServerOptions::parseOidc).orElse(null),
+        section.find("tracing").map(ServerOptions::parseTracing).orElse(null),
         AdmissionLimits.createForBudget(
             getInt(section, "interactive_slots", 1, MAX_SLOTS, defaults.interactiveSlots()),
             getInt(section, "bulk_slots", 1, MAX_SLOTS, defaults.bulkSlots()),
@@ -98,6 +103,7 @@ public record ServerOptions(
             nodeCertificate,
             nodeCertificate == null,
             oidc,
+            tracing,
             limits,
             documentCacheBytes,
             earlyReads,
@@ -122,6 +128,21 @@ public record ServerOptions(
     return new ClientTls(
         baseDirectory.resolve(node.get("certificate").asString()),
         baseDirectory.resolve(node.get("private_key").asString()));
+  }
+
+  private static QueryTracer.Settings parseTracing(ConfigNode node) {
+    ConfigNode endpoint = node.checkKeys("endpoint", "sample_one_in").get("endpoint");
+    try {
+      URI url = new URI(endpoint.asString());
+      if (url.getHost() != null
+          && ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
+        return new QueryTracer.Settings(
+            url, getInt(node, "sample_one_in", 1, Integer.MAX_VALUE, 100));
+      }
+    } catch (URISyntaxException _) {
+      // Reported below.
+    }
+    throw endpoint.createError("expected a URL such as http://collector:4318/v1/traces");
   }
 
   private static OidcSettings parseOidc(ConfigNode node) {

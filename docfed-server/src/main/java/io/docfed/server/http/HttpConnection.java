@@ -226,7 +226,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Principal principal,
       @Nullable RuntimeException refusal) {
     Route route = match.route();
-    ActiveRequest request = protocol.tracker.begin(route.operation(), principal, client);
+    ActiveRequest request =
+        protocol.tracker.begin(
+            route.operation(), principal, client, head.headers().get("traceparent"));
     request.describe(head.method() + " " + Tokens.redactUri(head.uri()), List.of());
     boolean isAnonymous = principal.equals(RequestTracker.ANONYMOUS);
     request.setToken(isAnonymous ? null : findToken(head));

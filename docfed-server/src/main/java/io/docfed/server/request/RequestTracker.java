@@ -44,6 +44,7 @@ public final class RequestTracker {
   private final Map<Long, ActiveRequest> requestsById = new ConcurrentHashMap<>();
   private final RateLimiter slowQueryLimiter = RateLimiter.create(10);
   private volatile boolean draining;
+  private volatile @Nullable QueryTracer tracer;
   private volatile Predicate<ActiveRequest> revocationCheck = _ -> false;
 
   public RequestTracker(
@@ -64,6 +65,12 @@ public final class RequestTracker {
 
   /** Registers a request, on which the caller must call {@link ActiveRequest#finish}. */
   public ActiveRequest begin(Operation operation, Principal principal, Client client) {
+    return begin(operation, principal, client, null);
+  }
+
+  /** {@code traceParent} is the client's W3C header, or null. */
+  public ActiveRequest begin(
+      Operation operation, Principal principal, Client client, @Nullable String traceParent) {
     Ticket ticket =
         operation.usesAmendmentLane()
             ? admission.createAmendmentTicket(principal.name())
@@ -71,6 +78,10 @@ public final class RequestTracker {
     long id = ThreadLocalRandom.current().nextLong(1L << 60, Long.MAX_VALUE);
     ActiveRequest request = new ActiveRequest(this, id, operation, principal, client, ticket);
     requestsById.put(id, request);
+    QueryTracer current = tracer;
+    if (current != null && operation.isAdmissionControlled() && !principal.equals(ANONYMOUS)) {
+      current.beginTrace(request, traceParent);
+    }
     return request;
   }
 
@@ -87,6 +98,10 @@ public final class RequestTracker {
   /** Returns whether a request that began before that {@link System#nanoTime} still runs. */
   public boolean hasRequestBefore(long nanos) {
     return requestsById.values().stream().anyMatch(request -> request.getStartNanos() - nanos < 0);
+  }
+
+  public void setTracer(@Nullable QueryTracer newTracer) {
+    tracer = newTracer;
   }
 
   public int getActiveCount() {
@@ -157,6 +172,10 @@ public final class RequestTracker {
   void recordFinished(ActiveRequest request) {
     long elapsedNanos = request.getElapsedNanos();
     metrics.recordRequest(request, elapsedNanos);
+    QueryTracer current = tracer;
+    if (current != null) {
+      current.endTrace(request);
+    }
     if (auditLog != null) {
       auditLog.recordEnd(request, elapsedNanos);
     }

@@ -71,7 +71,13 @@ public final class ServerMetrics {
   /** Registers a gauge for one source node. NaN represents an unknown value. */
   public void registerSourceGauge(String name, Topology.Node node, Supplier<Number> value) {
     Gauge.builder("docfed.source." + name, value)
-        .tags("node", node.name(), "source", requireNonNull(node.source()))
+        .tags(
+            "node",
+            node.name(),
+            "source",
+            requireNonNull(node.source()),
+            "shard",
+            Integer.toString(node.shardIndex()))
         .register(registry);
   }
 
