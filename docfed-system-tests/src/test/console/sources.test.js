@@ -30,6 +30,27 @@ testInBrowser("a view shows its coverage, size, lag and build progress", async (
   );
 });
 
+testInBrowser("a live source shows its state, lag and retained WAL", async (page) => {
+  // This federation has no live source, so the mediator's answer is extended.
+  const figures = { lag_ms: 7200, retained_wal_bytes: 56e6, invalid_row_count: 2 };
+  const liveSources = [
+    { source: "north", node: "north.r1", state: "lagging", reason: "a row is invalid", ...figures },
+    { source: "south", node: "", state: "loading", reason: "", lag_ms: null },
+  ];
+  await page.route("**/v1/cluster", async (route) => {
+    const cluster = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...cluster, live_sources: liveSources } });
+  });
+  await openConsole(page, "#/sources");
+  const card = getCard(page, "Live sources");
+  await waitForText(card, "0 of 2 streaming");
+  assert.equal(
+    (await card.locator("td").allTextContents()).join("|"),
+    "north|north.r1|lagginga row is invalid|7,200 ms|56 MB|2|south||loading|unknown||",
+  );
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 testInBrowser("a user with a row filter sees states without figures", async (page) => {
   await openConsole(page, "#/sources", (await createUser({ role: "analyst", row_filter: "port = 'P01'" })).token);
   await waitForText(page, "all_dossiers");

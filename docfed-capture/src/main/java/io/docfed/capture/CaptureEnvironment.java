@@ -6,12 +6,14 @@ import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.source.capture.LoadTasks;
 import io.docfed.source.capture.OwnerDatabase;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
@@ -36,12 +38,32 @@ public record CaptureEnvironment(
    * @param batchBytes a batch ends with the transaction that reaches this estimated heap size
    * @param inlineBytes a larger encoded difference is uploaded in chunks
    * @param pageRowCount the rows of one document and fragment in one read of the mirror
+   * @param loadThreadCount the most connections of a scan, and the most ranges of a first load
    */
   public record Limits(
-      Batch.Settings batch, long batchBytes, int inlineBytes, int chunkBytes, int pageRowCount) {
+      Batch.Settings batch,
+      long batchBytes,
+      int inlineBytes,
+      int chunkBytes,
+      int pageRowCount,
+      int loadThreadCount,
+      Executor loadExecutor) {
+    private static final int MAX_LOAD_THREADS = 8;
+    private static final long HEAP_BYTES_PER_LOAD_THREAD = 200 << 20;
+
     public static Limits createDefault(Path temporaryDirectory) {
+      Runtime runtime = Runtime.getRuntime();
+      long threadCount =
+          Math.min(
+              runtime.availableProcessors() / 2, runtime.maxMemory() / HEAP_BYTES_PER_LOAD_THREAD);
       return new Limits(
-          new Batch.Settings(temporaryDirectory, 16 << 20), 1 << 20, 2 << 20, 256 << 10, 512);
+          new Batch.Settings(temporaryDirectory, 16 << 20),
+          1 << 20,
+          2 << 20,
+          256 << 10,
+          512,
+          Math.clamp(threadCount, 1, MAX_LOAD_THREADS),
+          LoadTasks.NEW_THREADS);
     }
   }
 

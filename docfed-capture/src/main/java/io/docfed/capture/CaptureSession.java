@@ -11,7 +11,6 @@ import io.docfed.capture.amendment.OwnerAmendments;
 import io.docfed.capture.batch.Batch;
 import io.docfed.capture.mirror.BatchComparison;
 import io.docfed.capture.mirror.CaptureWriter;
-import io.docfed.capture.mirror.ChangeSink;
 import io.docfed.capture.mirror.LoadWriter;
 import io.docfed.capture.mirror.MirrorReader;
 import io.docfed.commitlog.capture.CaptureRequest;
@@ -46,7 +45,13 @@ import org.slf4j.LoggerFactory;
  */
 final class CaptureSession implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CaptureSession.class);
-  private static final long COMMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /**
+   * A commit costs about 3 ms of CPU in all nodes and the database. An amendment's barrier does not
+   * wait for this.
+   */
+  private static final long COMMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -154,7 +159,9 @@ final class CaptureSession implements AutoCloseable {
         retrySharedIds();
       }
     }
-    if (isScanning && !stream.scanNextRange(batch::addScannedRow)) {
+    if (isScanning
+        && !stream.scanNextRanges(
+            batch.listScanConsumers(environment.limits().loadThreadCount()))) {
       isScanning = false;
       barriers.requireBarrier();
     }
@@ -294,44 +301,54 @@ final class CaptureSession implements AutoCloseable {
    * Returns the documents that the batch lacks rows of. If there are none, it has been committed.
    */
   private IdList compareAndCommit() {
-    boolean isFirstLoad = isFirstLoad();
     if (batch.isEmpty() && state.condition().isAvailable()) {
       lease.setPhase(CaptureStatus.Phase.STREAMING, "");
       lease.commit(createCheckpoint(state), freshAsOf, null);
       return IdList.EMPTY;
     }
+    if (isFirstLoad()) {
+      return loadAndCommit();
+    }
     MirrorReader mirror = new MirrorReader(environment);
-    if (!isFirstLoad && !state.condition().isAvailable()) {
+    if (!state.condition().isAvailable()) {
       withholdSharedIds(mirror);
     }
-    ChangeSink sink =
-        isFirstLoad
-            ? new LoadWriter(environment)
-            : new CaptureWriter(
-                environment,
-                lease::uploadChunk,
-                batch.isFullScan()
-                    ? "resynchronized with its database; earlier changes may be missing"
-                    : "changed in its database");
+    CaptureWriter writer =
+        new CaptureWriter(
+            environment,
+            lease::uploadChunk,
+            batch.isFullScan()
+                ? "resynchronized with its database; earlier changes may be missing"
+                : "changed in its database");
+    BatchComparison.Result result =
+        new BatchComparison(
+                environment.source(),
+                batch,
+                IdRange.ALL,
+                mirror,
+                writer,
+                state,
+                hasOtherPartitions,
+                knownSharedIds)
+            .compareRows();
+    if (result.incompleteIds().isEmpty()) {
+      commitResult(result, writer.finish(), true);
+    }
+    return result.incompleteIds();
+  }
+
+  private IdList loadAndCommit() {
+    LoadWriter writer = new LoadWriter(environment);
     boolean isCommitted = false;
     try {
-      BatchComparison.Result result =
-          new BatchComparison(
-                  environment.source(),
-                  batch,
-                  mirror,
-                  sink,
-                  state,
-                  hasOtherPartitions && !isFirstLoad,
-                  knownSharedIds)
-              .compareRows();
+      BatchComparison.Result result = writer.stageBatch(batch, state);
       if (result.incompleteIds().isEmpty()) {
-        commitResult(result, sink.finish(), !isFirstLoad || !hasOtherPartitions);
+        commitResult(result, writer.finish(), !hasOtherPartitions);
         isCommitted = true;
       }
       return result.incompleteIds();
     } finally {
-      sink.close(isCommitted);
+      writer.close(isCommitted);
     }
   }
 

@@ -170,7 +170,8 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
             (_, method, arguments) ->
                 method.getName().equals("getCaptureLog") ? this : method.invoke(log, arguments));
     CaptureEnvironment.Limits limits =
-        new CaptureEnvironment.Limits(new Batch.Settings(directory, 6000), 4000, 400, 150, 3);
+        new CaptureEnvironment.Limits(
+            new Batch.Settings(directory, 6000), 4000, 400, 150, 3, 2, Runnable::run);
     for (Source source : FEDERATION.getSources()) {
       SimulatedDatabase database =
           new SimulatedDatabase(source, random, this::interruptCall, defect);

@@ -3,18 +3,22 @@ package io.docfed.capture.batch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.CapturedRow;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -23,21 +27,29 @@ import java.util.stream.Collectors;
  * the stream. For one thread.
  */
 public final class Batch implements AutoCloseable {
+  /** Each range of a load becomes a segment, so it should have some megabytes. */
+  private static final int MIN_SEEK_POINTS_PER_RANGE = 8;
+
   /**
    * Where and when a batch spills.
    *
-   * @param maxHeapBytes applies to the scanned rows and to the others separately
+   * @param maxHeapBytes applies to each thread's scanned rows and to the others separately
    */
   public record Settings(Path temporaryDirectory, long maxHeapBytes) {}
 
-  private final SortedRows scannedRows;
+  private final Settings settings;
+
+  /** One for each thread of a scan. */
+  private final List<SortedRows> scannedParts = new ArrayList<>();
+
   private final SortedRows changedRows;
   private final boolean isFullScan;
   private final Set<Integer> truncatedFragments = new HashSet<>();
 
   public Batch(Settings settings, boolean isFullScan) {
     this.isFullScan = isFullScan;
-    scannedRows = new SortedRows(settings);
+    this.settings = settings;
+    scannedParts.add(new SortedRows(settings));
     changedRows = new SortedRows(settings);
   }
 
@@ -60,14 +72,30 @@ public final class Batch implements AutoCloseable {
   }
 
   public long getByteCount() {
-    return scannedRows.getByteCount() + changedRows.getByteCount();
+    long byteCount = changedRows.getByteCount();
+    for (SortedRows part : scannedParts) {
+      byteCount += part.getByteCount();
+    }
+    return byteCount;
   }
 
-  public void addScannedRow(RowKey key, CapturedRow row) {
-    // Every row that follows a truncation has an event.
-    if (!truncatedFragments.contains(key.fragmentIndex())) {
-      scannedRows.put(key, new RowState(row, true, false));
+  /**
+   * Returns consumers of scanned rows. They may run concurrently with each other, but with no other
+   * method.
+   */
+  public List<BiConsumer<RowKey, CapturedRow>> listScanConsumers(int count) {
+    while (scannedParts.size() < count) {
+      scannedParts.add(new SortedRows(settings));
     }
+    return Lists.transform(
+        scannedParts,
+        part ->
+            (key, row) -> {
+              // Every row that follows a truncation has an event.
+              if (!truncatedFragments.contains(key.fragmentIndex())) {
+                part.put(key, new RowState(row, true, false));
+              }
+            });
   }
 
   public void upsertRow(RowKey key, CapturedRow row) {
@@ -87,7 +115,7 @@ public final class Batch implements AutoCloseable {
         new RowState(new CapturedRow(Row.of(), omittedFields, Map.of()), false, false);
     // Below the changes, so that it leaves a header that has an event as it is.
     if (!replacesFragment(Schema.HEADER_INDEX)) {
-      scannedRows.put(RowKey.ofHeader(id), unchanged);
+      scannedParts.getFirst().put(RowKey.ofHeader(id), unchanged);
     }
   }
 
@@ -97,31 +125,54 @@ public final class Batch implements AutoCloseable {
 
   public void truncateFragment(int fragmentIndex) {
     truncatedFragments.add(fragmentIndex);
-    scannedRows.removeFragment(fragmentIndex);
+    scannedParts.forEach(part -> part.removeFragment(fragmentIndex));
     changedRows.removeFragment(fragmentIndex);
   }
 
-  /** Returns the rows in key order. The batch must not change during the iteration. */
-  public Iterator<Map.Entry<RowKey, RowState>> listRows() {
-    return mergeRows(true);
+  /** Returns up to maxCount consecutive ranges that cover all ids, with about equally many rows. */
+  public List<IdRange> splitIds(int maxCount) {
+    List<DocumentId> ids =
+        scannedParts.stream()
+            .flatMap(part -> part.listSeekPoints().stream())
+            .sorted()
+            .distinct()
+            .toList();
+    int count = Math.clamp(ids.size() / MIN_SEEK_POINTS_PER_RANGE, 1, maxCount);
+    List<IdRange> ranges = new ArrayList<>();
+    for (int index = 1; index <= count; index++) {
+      ranges.add(
+          new IdRange(
+              index == 1 ? null : ranges.getLast().end(),
+              index == count ? null : ids.get(index * ids.size() / count)));
+    }
+    return ranges;
+  }
+
+  /**
+   * Returns the range's rows in key order. Several threads may iterate while the batch does not
+   * change.
+   */
+  public Iterator<Map.Entry<RowKey, RowState>> listRows(IdRange range) {
+    return mergeRows(range, true);
   }
 
   /** Returns the valid ids of {@link #listRows} in ascending order, once for each row. */
-  public Iterator<DocumentId> listIds() {
+  public Iterator<DocumentId> listIds(IdRange range) {
     return Iterators.transform(
-        Iterators.filter(mergeRows(false), entry -> entry.getKey().id() != null),
+        Iterators.filter(mergeRows(range, false), entry -> entry.getKey().id() != null),
         entry -> requireNonNull(entry.getKey().id()));
   }
 
-  private Iterator<Map.Entry<RowKey, RowState>> mergeRows(boolean readsStates) {
-    List<Iterator<Map.Entry<RowKey, RowState>>> layers = scannedRows.listLayers(readsStates);
-    layers.addAll(changedRows.listLayers(readsStates));
+  private Iterator<Map.Entry<RowKey, RowState>> mergeRows(IdRange range, boolean readsStates) {
+    List<Iterator<Map.Entry<RowKey, RowState>>> layers = new ArrayList<>();
+    scannedParts.forEach(part -> layers.addAll(part.listLayers(range, readsStates)));
+    layers.addAll(changedRows.listLayers(range, readsStates));
     return SortedRows.mergeLayers(layers);
   }
 
   @Override
   public void close() {
-    scannedRows.close();
+    scannedParts.forEach(SortedRows::close);
     changedRows.close();
   }
 }

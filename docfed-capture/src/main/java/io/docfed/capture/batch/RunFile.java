@@ -13,19 +13,22 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A temporary file of sorted runs. A run is a sequence of checksummed blocks of entries. */
 final class RunFile implements AutoCloseable {
-  private static final int BLOCK_BYTES = 32 << 10;
+  private static final int MAX_BLOCK_BYTES = 32 << 10;
   private static final int BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
 
   private final FileChannel channel;
+  private final long blockBytes;
+  private final ByteWriter pendingBlock = new ByteWriter();
+  private final ByteWriter value = new ByteWriter();
   private long size;
 
-  RunFile(Path directory) {
+  RunFile(Path directory, long maxBlockBytes) {
+    blockBytes = Math.min(MAX_BLOCK_BYTES, maxBlockBytes);
     try {
       channel =
           FileChannel.open(
@@ -38,26 +41,34 @@ final class RunFile implements AutoCloseable {
     }
   }
 
+  /** Excludes the pending block. */
   long getSize() {
     return size;
   }
 
-  void appendEntries(SortedMap<RowKey, RowState> entries) {
-    ByteWriter block = new ByteWriter(2 * BLOCK_BYTES);
-    ByteWriter value = new ByteWriter();
-    entries.forEach(
-        (key, state) -> {
-          key.write(block);
-          value.setSize(0);
-          state.write(value);
-          block.writeVarLong(value.size());
-          block.writeBytes(value.getArray(), 0, value.size());
-          if (block.size() >= BLOCK_BYTES) {
-            appendBlock(block);
-          }
-        });
-    if (block.size() > 0) {
-      appendBlock(block);
+  int getPendingBytes() {
+    return pendingBlock.size();
+  }
+
+  /** Returns whether the next entry begins a block, at {@link #getSize}. */
+  boolean isAtBlockStart() {
+    return pendingBlock.size() == 0;
+  }
+
+  void appendEntry(RowKey key, RowState state) {
+    key.write(pendingBlock);
+    value.setSize(0);
+    state.write(value);
+    pendingBlock.writeVarLong(value.size());
+    pendingBlock.writeBytes(value.getArray(), 0, value.size());
+    if (pendingBlock.size() >= blockBytes) {
+      appendBlock(pendingBlock);
+    }
+  }
+
+  void endBlock() {
+    if (!isAtBlockStart()) {
+      appendBlock(pendingBlock);
     }
   }
 

@@ -16,6 +16,7 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
@@ -53,7 +54,19 @@ public final class BatchComparison {
    *     the rest of the result and the sink's content are void
    * @param checkedSnapshot as in {@link CaptureRequest.Change}
    */
-  public record Result(State state, IdList incompleteIds, long checkedSnapshot) {}
+  public record Result(State state, IdList incompleteIds, long checkedSnapshot) {
+    /** Combines the passes over the distinct ranges of a full scan. */
+    Result merge(Result other) {
+      InvalidRows invalidRows = new InvalidRows(state.condition());
+      invalidRows.addAll(other.state.condition());
+      return new Result(
+          new State(
+              invalidRows.toCondition(state.condition().isAvailable()),
+              state.hasHiddenItems() || other.state.hasHiddenItems()),
+          incompleteIds.union(other.incompleteIds),
+          Math.min(checkedSnapshot, other.checkedSnapshot));
+    }
+  }
 
   private final Source source;
   private final Batch batch;
@@ -64,6 +77,7 @@ public final class BatchComparison {
   private final IdList knownSharedIds;
   private final boolean hidesItems;
   private final InvalidRows invalidRows;
+  private final IdRange range;
   private final PeekingIterator<Map.Entry<RowKey, RowState>> rows;
   private final IdList.Builder incompleteIds = new IdList.Builder(0);
   private boolean hasHiddenItems;
@@ -77,12 +91,14 @@ public final class BatchComparison {
   /**
    * Prepares a pass.
    *
+   * @param range all ids, unless the mirror is empty
    * @param checksNewIds whether to withhold a new header whose id another partition holds
    * @param knownSharedIds the batch's headers to withhold although the mirror has them
    */
   public BatchComparison(
       Source source,
       Batch batch,
+      IdRange range,
       MirrorReader mirror,
       ChangeSink sink,
       State state,
@@ -99,7 +115,8 @@ public final class BatchComparison {
     invalidRows =
         new InvalidRows(batch.isFullScan() ? MirrorCondition.NOT_LOADED : state.condition());
     hasHiddenItems = state.hasHiddenItems() && !batch.isFullScan();
-    rows = Iterators.peekingIterator(batch.listRows());
+    rows = Iterators.peekingIterator(batch.listRows(range));
+    this.range = range;
   }
 
   public Result compareRows() {
@@ -135,11 +152,11 @@ public final class BatchComparison {
             batch.replacesAnyFragment()
                 ? Iterators.mergeSorted(
                     List.of(
-                        batch.listIds(),
+                        batch.listIds(range),
                         Iterators.concat(
                             Iterators.transform(mirror.listIdPages(), IdList::iterator))),
                     Comparator.<DocumentId>naturalOrder())
-                : batch.listIds());
+                : batch.listIds(range));
     return Iterators.transform(
         ids,
         id -> {

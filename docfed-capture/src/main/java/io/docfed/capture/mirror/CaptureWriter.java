@@ -137,7 +137,10 @@ public final class CaptureWriter implements ChangeSink {
     }
   }
 
-  @Override
+  /**
+   * Returns the record of the commit, or null if it is empty. The log abandons an upload at its
+   * source's next upload or commit, and with the lease.
+   */
   public CommitRecord.@Nullable Body finish() {
     finishPart();
     if (firstId == null) {
@@ -155,8 +158,4 @@ public final class CaptureWriter implements ChangeSink {
         Maps.transformValues(buffers, buffer -> buffer.chunkCount),
         IdRange.closed(firstId, requireNonNull(currentId)));
   }
-
-  /** The log abandons an upload at its source's next upload or commit, and with the lease. */
-  @Override
-  public void close(boolean isCommitted) {}
 }

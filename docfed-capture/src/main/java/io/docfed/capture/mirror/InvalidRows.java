@@ -63,6 +63,15 @@ final class InvalidRows {
     rowsByKey.put(key, new InvalidRow(key, values, unknownFields, problem, hasSharedId));
   }
 
+  void addAll(MirrorCondition other) {
+    other.invalidRows().forEach(row -> rowsByKey.put(row.key(), row));
+    hasUnlistedRows |=
+        other.hasUnlistedRows() || rowsByKey.size() > MirrorCondition.MAX_INVALID_ROWS;
+    while (rowsByKey.size() > MirrorCondition.MAX_INVALID_ROWS) {
+      rowsByKey.pollLastEntry();
+    }
+  }
+
   MirrorCondition toCondition(boolean isAvailable) {
     return new MirrorCondition(isAvailable, List.copyOf(rowsByKey.values()), hasUnlistedRows);
   }

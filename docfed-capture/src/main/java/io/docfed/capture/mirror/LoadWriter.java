@@ -3,6 +3,7 @@ package io.docfed.capture.mirror;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.capture.CaptureEnvironment;
+import io.docfed.capture.batch.Batch;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -10,96 +11,145 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.source.capture.LoadTasks;
 import io.docfed.source.client.LoggedLoad;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.store.BulkLoad;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Stages the first rows of an empty mirror as an import, which builds its segments directly. */
-public final class LoadWriter implements ChangeSink {
+public final class LoadWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LoadWriter.class);
 
-  private record ShardLoad(ShardImport part, BulkLoad load) {}
+  /** The upload is null if the replicas protect the shard's documents. */
+  private record ShardLoad(ShardImport part, LoggedLoad.@Nullable Upload upload) {}
 
   private final CaptureEnvironment environment;
   private final String importId =
       "load-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
   private final Map<Shard, ShardLoad> loads = new ConcurrentHashMap<>();
+  private final List<RangeWriter> writers = new ArrayList<>();
   private final Thread renewer = Thread.ofVirtual().name("load-lease").start(this::renewLeases);
-  private List<List<Row>> rowsByFragment = List.of();
-  private @Nullable DocumentId firstId;
-  private @Nullable DocumentId currentId;
 
   public LoadWriter(CaptureEnvironment environment) {
     this.environment = environment;
   }
 
-  @Override
-  public void addChange(DocumentId id, RowChange change, long checkedSnapshot) {
-    if (change.before() != null) {
-      throw new DocfedException(
-          ErrorCode.VERSION_CONFLICT, "another node has loaded " + environment.source());
+  /** Stages a full scan, with one thread for each of several id ranges. */
+  public BatchComparison.Result stageBatch(Batch batch, BatchComparison.State state) {
+    List<Supplier<BatchComparison.Result>> tasks = new ArrayList<>();
+    for (IdRange range : batch.splitIds(environment.limits().loadThreadCount())) {
+      RangeWriter writer = new RangeWriter();
+      writers.add(writer);
+      tasks.add(
+          () -> {
+            BatchComparison.Result result =
+                new BatchComparison(
+                        environment.source(),
+                        batch,
+                        range,
+                        new MirrorReader(environment),
+                        writer,
+                        state,
+                        false,
+                        IdList.EMPTY)
+                    .compareRows();
+            if (result.incompleteIds().isEmpty()) {
+              writer.finishLoads();
+            }
+            return result;
+          });
     }
-    if (!id.equals(currentId)) {
-      finishDocument();
-      firstId = firstId == null ? id : firstId;
-      currentId = id;
-      rowsByFragment =
-          new ArrayList<>(
-              Collections.nCopies(
-                  environment.federation().getSchema().fragmentIndexCount(), List.of()));
-    }
-    if (rowsByFragment.get(change.fragmentIndex()).isEmpty()) {
-      rowsByFragment.set(change.fragmentIndex(), new CompactRows());
-    }
-    Row row = requireNonNull(change.after());
-    // The import's commit assigns the version.
-    rowsByFragment
-        .get(change.fragmentIndex())
-        .add(
-            change.fragmentIndex() == Schema.HEADER_INDEX && row.get(Schema.VERSION_FIELD) != null
-                ? row.with(Schema.VERSION_FIELD, 0L)
-                : row);
+    return LoadTasks.callAll(environment.limits().loadExecutor(), tasks).stream()
+        .reduce(BatchComparison.Result::merge)
+        .orElseThrow();
   }
 
-  private void finishDocument() {
-    if (currentId != null) {
-      Shard shard = environment.federation().getShard(environment.source(), currentId);
-      ShardLoad load = loads.get(shard);
-      if (load == null) {
-        load = beginLoad(shard);
-        loads.put(shard, load);
+  /** Assembles the documents of one range, and streams them to their shards. */
+  private final class RangeWriter implements ChangeSink {
+    private final Map<Shard, BulkLoad> loadsByShard = new HashMap<>();
+    private List<List<Row>> rowsByFragment = List.of();
+    private @Nullable DocumentId firstId;
+    private @Nullable DocumentId currentId;
+
+    @Override
+    public void addChange(DocumentId id, RowChange change, long checkedSnapshot) {
+      if (change.before() != null) {
+        throw new DocfedException(
+            ErrorCode.VERSION_CONFLICT, "another node has loaded " + environment.source());
       }
-      load.load().add(new Document(currentId, rowsByFragment));
+      if (!id.equals(currentId)) {
+        finishDocument();
+        firstId = firstId == null ? id : firstId;
+        currentId = id;
+        rowsByFragment =
+            new ArrayList<>(
+                Collections.nCopies(
+                    environment.federation().getSchema().fragmentIndexCount(), List.of()));
+      }
+      if (rowsByFragment.get(change.fragmentIndex()).isEmpty()) {
+        rowsByFragment.set(change.fragmentIndex(), new CompactRows());
+      }
+      Row row = requireNonNull(change.after());
+      // The import's commit assigns the version.
+      rowsByFragment
+          .get(change.fragmentIndex())
+          .add(
+              change.fragmentIndex() == Schema.HEADER_INDEX && row.get(Schema.VERSION_FIELD) != null
+                  ? row.with(Schema.VERSION_FIELD, 0L)
+                  : row);
+    }
+
+    private void finishDocument() {
+      if (currentId != null) {
+        loadsByShard
+            .computeIfAbsent(
+                environment.federation().getShard(environment.source(), currentId),
+                LoadWriter.this::beginLoad)
+            .add(new Document(currentId, rowsByFragment));
+      }
+    }
+
+    void finishLoads() {
+      finishDocument();
+      loadsByShard.values().forEach(BulkLoad::finish);
     }
   }
 
-  private ShardLoad beginLoad(Shard shard) {
+  private BulkLoad beginLoad(Shard shard) {
+    ShardLoad load = loads.computeIfAbsent(shard, this::beginImport);
+    BulkLoad target = load.part().beginLoad();
+    return load.upload() == null ? target : new LoggedLoad(target, load.upload());
+  }
+
+  private ShardLoad beginImport(Shard shard) {
     ShardImport part =
         environment.importTarget().beginImport(shard, importId, environment.lifetime());
-    BulkLoad load = part.beginLoad();
     return new ShardLoad(
         part,
         LoggedLoad.isNeeded(shard, part.getReplicaCount())
-            ? new LoggedLoad(load, environment.log(), importId, shard, environment.lifetime())
-            : load);
+            ? new LoggedLoad.Upload(environment.log(), importId, shard, environment.lifetime())
+            : null);
   }
 
   private void renewLeases() {
@@ -116,7 +166,7 @@ public final class LoadWriter implements ChangeSink {
 
   private void renewLogLease() {
     try {
-      if (loads.values().stream().anyMatch(load -> load.load() instanceof LoggedLoad)) {
+      if (loads.values().stream().anyMatch(load -> load.upload() != null)) {
         environment.log().renewImportLease(importId, Deadline.after(ShardImport.RENEWAL_INTERVAL));
       }
     } catch (DocfedException _) {
@@ -124,30 +174,34 @@ public final class LoadWriter implements ChangeSink {
     }
   }
 
-  @Override
+  /**
+   * Makes the staged data durable, and returns the record of its commit, or null if it is empty.
+   */
   public CommitRecord.@Nullable Body finish() {
-    finishDocument();
-    if (firstId == null) {
-      return null;
-    }
-    IdRange idBounds = IdRange.closed(firstId, requireNonNull(currentId));
+    IdRange idBounds =
+        writers.stream()
+            .filter(writer -> writer.firstId != null)
+            .map(
+                writer ->
+                    IdRange.closed(
+                        requireNonNull(writer.firstId), requireNonNull(writer.currentId)))
+            .reduce(IdRange::span)
+            .orElse(null);
     Map<String, byte[]> manifests = new TreeMap<>();
     loads.forEach(
         (shard, load) -> {
-          load.load().finish();
           byte[] manifest = load.part().finish();
           manifests.put(
-              shard.getName(),
-              load.load() instanceof LoggedLoad logged ? logged.getManifest() : manifest);
+              shard.getName(), load.upload() == null ? manifest : load.upload().getManifest());
         });
-    return new CommitRecord.Import(importId, manifests, idBounds);
+    return idBounds == null ? null : new CommitRecord.Import(importId, manifests, idBounds);
   }
 
-  @Override
+  /** Releases resources, and deletes the staged data unless it has been committed. */
   public void close(boolean isCommitted) {
     renewer.interrupt();
     try {
-      loads.values().forEach(load -> load.load().close());
+      writers.forEach(writer -> writer.loadsByShard.values().forEach(BulkLoad::close));
       if (!isCommitted
           && !loads.isEmpty()
           && environment.log().abandonImport(importId, environment.lifetime()) == 0) {

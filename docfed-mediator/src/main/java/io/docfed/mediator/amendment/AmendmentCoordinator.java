@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogHead;
 import io.docfed.mediator.access.AccessPolicy;
@@ -20,9 +19,7 @@ import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
-import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
-import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentParser;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Peer;
@@ -35,20 +32,15 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.SequenceInputStream;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a request from its bytes to a final outcome. The package comment has the steps. */
 public final class AmendmentCoordinator implements AmendmentService {
-  /** A larger request needs a permit, is never batched and is never forwarded. */
-  private static final int SMALL_BODY_BYTES = 64 << 10;
-
   private static final int MAX_CACHED_POLICIES = 1000;
 
   /** For the temporary files of all creates, previews and histories. */
@@ -62,8 +54,8 @@ public final class AmendmentCoordinator implements AmendmentService {
   private final Forwarder forwarder;
   private final DocumentLeases leases;
   private final DocumentQueues queues;
-  private final LargeWritePermits parsePermits = new LargeWritePermits();
-  private final LargeWritePermits largeRequests = new LargeWritePermits();
+  private final RequestBodies bodies;
+  private final OutcomeResolver outcomes;
   private final Cache<AccessPolicy, PolicyGuard> guards =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_POLICIES).build();
 
@@ -83,20 +75,6 @@ public final class AmendmentCoordinator implements AmendmentService {
               .map(transport::connect)
               .toList());
     }
-  }
-
-  /** A body, which may be valid, exceeds this mediator's memory limit while it is parsed. */
-  private static final class BodyMemoryLimitException extends DocfedException {
-    private static final long serialVersionUID = 1;
-
-    BodyMemoryLimitException(DocfedException cause) {
-      super(cause.getCode(), cause.getMessage(), cause);
-    }
-  }
-
-  private interface RequestHandler<T> {
-    /** The bytes are the whole body if it is small, and else null. */
-    T handle(AmendmentRequest request, byte @Nullable [] bytes) throws IOException;
   }
 
   public AmendmentCoordinator(
@@ -140,6 +118,8 @@ public final class AmendmentCoordinator implements AmendmentService {
             new EarlierFederations(log));
     resends = new ResendCheck(log, context.earlierFederations());
     documents = new DocumentParser(federation);
+    bodies = new RequestBodies(context.diskBudget());
+    outcomes = new OutcomeResolver(log, writer);
     forwarder = new Forwarder(peers.ownName(), peers.otherMediators());
     leases = new DocumentLeases(peers.ownName(), peers.otherMediators());
     queues = new DocumentQueues(context, leases, forwarder::recordConflict);
@@ -174,7 +154,7 @@ public final class AmendmentCoordinator implements AmendmentService {
                 result instanceof PendingAmendment.Refused(DocfedException error)
                         && error.getCode() == ErrorCode.SOURCE_UNREACHABLE
                     ? new AmendmentOutcome.Aborted(error)
-                    : resolveResult(request, result));
+                    : outcomes.resolveResult(request, result));
           }
         });
   }
@@ -197,15 +177,15 @@ public final class AmendmentCoordinator implements AmendmentService {
     RequestParser parser = new RequestParser(schema, documents, memoryBudget);
     byte[] smallBody = null;
     try {
-      byte[] start = body.readNBytes(SMALL_BODY_BYTES);
-      smallBody = start.length < SMALL_BODY_BYTES ? start : null;
+      byte[] start = body.readNBytes(RequestBodies.SMALL_BODY_BYTES);
+      smallBody = start.length < RequestBodies.SMALL_BODY_BYTES ? start : null;
       AmendmentOutcome outcome =
-          handleBody(
+          bodies.handleBody(
               start,
               body,
               parser,
               principal,
-              byteCount -> changeBodyMemory(memoryBudget, byteCount),
+              byteCount -> RequestBodies.changeBodyMemory(memoryBudget, byteCount),
               Deadline.createUnlimited(),
               (request, bytes) -> submitRequest(request, bytes, principal, listener, maxEpoch));
       return outcome instanceof AmendmentOutcome.Aborted(DocfedException error)
@@ -216,8 +196,8 @@ public final class AmendmentCoordinator implements AmendmentService {
           : outcome;
     } catch (OutdatedAmendmentException e) {
       throw e;
-    } catch (BodyMemoryLimitException e) {
-      return refuseOversizedBody(parser.getAmendmentId(), e);
+    } catch (RequestBodies.BodyMemoryLimitException e) {
+      return outcomes.refuseOversizedBody(parser.getAmendmentId(), e);
     } catch (DocfedException e) {
       if (e.getCode() == ErrorCode.OVERLOADED) {
         return new AmendmentOutcome.Aborted(e);
@@ -252,72 +232,6 @@ public final class AmendmentCoordinator implements AmendmentService {
       throw new OutdatedAmendmentException(change, smallBody, epoch);
     }
     return new DocfedException(ErrorCode.SOURCE_UNREACHABLE, change.getMessage(), error);
-  }
-
-  private static void changeBodyMemory(LongConsumer memoryBudget, long byteCount) {
-    try {
-      memoryBudget.accept(byteCount);
-    } catch (DocfedException e) {
-      throw e.getCode() == ErrorCode.LIMIT_EXCEEDED ? new BodyMemoryLimitException(e) : e;
-    }
-  }
-
-  /**
-   * A mediator with more memory may have committed the same body, so the refusal is final only once
-   * the log has aborted the id. Otherwise it is OVERLOADED, which says nothing about other
-   * attempts.
-   */
-  private AmendmentOutcome refuseOversizedBody(
-      @Nullable String amendmentId, DocfedException error) {
-    String reason = "amendment_id was not read before the limit: send it as the first field";
-    if (amendmentId != null) {
-      AmendmentOutcome status = getStatus(amendmentId);
-      if (status instanceof AmendmentOutcome.Aborted) {
-        return new AmendmentOutcome.Aborted(error);
-      }
-      reason =
-          status instanceof AmendmentOutcome.Committed
-              ? "its amendment_id has committed, but the bodies cannot be compared"
-              : "the outcome of its amendment_id is unknown: retry later";
-    }
-    return new AmendmentOutcome.Aborted(
-        new DocfedException(ErrorCode.OVERLOADED, error.getMessage() + "; " + reason, error));
-  }
-
-  /**
-   * Takes a large request's permit only once the body has arrived. The handler must not wait for
-   * the client.
-   */
-  private <T> T handleBody(
-      byte[] start,
-      InputStream body,
-      RequestParser parser,
-      Principal principal,
-      LongConsumer memory,
-      Deadline deadline,
-      RequestHandler<T> handler)
-      throws IOException {
-    if (start.length < SMALL_BODY_BYTES) {
-      try (AmendmentRequest request =
-          parser.parse(new ByteArrayInputStream(start), principal.name())) {
-        return handler.handle(request, start);
-      }
-    }
-    try (LargeBodyInput input =
-            new LargeBodyInput(
-                new SequenceInputStream(new ByteArrayInputStream(start), body),
-                parser,
-                parsePermits,
-                memory,
-                context.diskBudget().createReservation(principal.name()));
-        AmendmentRequest request = input.parseRequest(principal.name())) {
-      largeRequests.acquire(deadline);
-      try {
-        return handler.handle(request, null);
-      } finally {
-        largeRequests.release();
-      }
-    }
   }
 
   /**
@@ -368,12 +282,12 @@ public final class AmendmentCoordinator implements AmendmentService {
           new PendingAmendment(
               request, guard, head.get(), Math.min(maxEpoch, head.get().epoch()), reader);
     } catch (DocfedException e) {
-      return refuseRequest(request, checkDefinition(e, smallBody, maxEpoch));
+      return outcomes.refuseRequest(request, checkDefinition(e, smallBody, maxEpoch));
     }
     if (smallBody == null) {
       amendment.maxBatchSize = 1;
     }
-    return resolveResult(request, runAmendment(amendment, smallBody));
+    return outcomes.resolveResult(request, runAmendment(amendment, smallBody));
   }
 
   /**
@@ -421,11 +335,6 @@ public final class AmendmentCoordinator implements AmendmentService {
   private PendingAmendment.Result runAmendment(
       PendingAmendment amendment, byte @Nullable [] smallBody) {
     PendingAmendment.Result result = queues.run(amendment);
-    if (result instanceof PendingAmendment.Refused(DocfedException error)
-        && (error.getCode() == ErrorCode.NOT_FOUND
-            || error.getCode() == ErrorCode.ALREADY_EXISTS)) {
-      result = Objects.requireNonNullElse(retryOnCurrentMirrors(amendment), result);
-    }
     return result instanceof PendingAmendment.Refused(DocfedException error)
         ? new PendingAmendment.Refused(
             amendment.guard.redactRefusal(
@@ -433,91 +342,9 @@ public final class AmendmentCoordinator implements AmendmentService {
         : result;
   }
 
-  /**
-   * An owner may have inserted or deleted the header just before the request. Returns null if that
-   * is impossible, or cannot be found out.
-   */
-  private PendingAmendment.@Nullable Result retryOnCurrentMirrors(PendingAmendment refused) {
-    List<Source> liveRoots =
-        context.federation().getRootGroup().sources().stream().filter(Source::isLive).toList();
-    if (liveRoots.isEmpty()) {
-      return null;
-    }
-    PendingAmendment retry;
-    try {
-      LiveAttempt.sendBarriers(context, liveRoots).awaitAll();
-      retry =
-          new PendingAmendment(
-              refused.request,
-              refused.guard,
-              log.readHead(Deadline.createUnlimited()),
-              refused.epoch,
-              null);
-    } catch (DocfedException _) {
-      // The refusal is within the mirrors' max_staleness.
-      return null;
-    }
-    retry.maxBatchSize = refused.maxBatchSize;
-    return queues.run(retry);
-  }
-
-  private AmendmentOutcome resolveResult(AmendmentRequest request, PendingAmendment.Result result) {
-    String amendmentId = request.info().amendmentId();
-    return switch (result) {
-      case PendingAmendment.Accepted(long number) -> new AmendmentOutcome.Committed(number);
-      case PendingAmendment.Unknown() -> new AmendmentOutcome.Pending();
-      case PendingAmendment.Refused(DocfedException error) -> refuseRequest(request, error);
-      case PendingAmendment.Duplicate _, PendingAmendment.Fenced _ ->
-          resolveOutcome(
-              request,
-              () -> log.findAmendment(amendmentId, Deadline.createUnlimited()),
-              new DocfedException(
-                  ErrorCode.COMMIT_LOG_UNAVAILABLE,
-                  "a status query or a refused copy aborted this attempt: send it again"));
-    };
-  }
-
-  /**
-   * An earlier attempt may have committed, or may still be running: the abort determines the
-   * outcome in both cases.
-   */
-  private AmendmentOutcome refuseRequest(AmendmentRequest request, DocfedException error) {
-    if (error.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE) {
-      return new AmendmentOutcome.Pending();
-    }
-    String amendmentId = request.info().amendmentId();
-    return resolveOutcome(request, () -> context.writer().abortUnlessCommitted(amendmentId), error);
-  }
-
-  private static AmendmentOutcome resolveOutcome(
-      AmendmentRequest request,
-      Supplier<Commit.@Nullable Amendment> lookup,
-      DocfedException errorIfAbsent) {
-    Commit.Amendment commit;
-    try {
-      commit = lookup.get();
-    } catch (DocfedException _) {
-      return new AmendmentOutcome.Pending();
-    }
-    if (commit == null) {
-      return new AmendmentOutcome.Aborted(errorIfAbsent);
-    }
-    return commit.info().bodyHash().equals(request.info().bodyHash())
-        ? new AmendmentOutcome.Committed(commit.getNumber())
-        : ResendCheck.refuseReusedId(request.info().amendmentId());
-  }
-
   @Override
   public AmendmentOutcome getStatus(String amendmentId) {
-    RequestParser.checkAmendmentId(amendmentId);
-    try {
-      Commit.Amendment commit = context.writer().abortUnlessCommitted(amendmentId);
-      return commit == null
-          ? new AmendmentOutcome.Aborted(null)
-          : new AmendmentOutcome.Committed(commit.getNumber());
-    } catch (DocfedException _) {
-      return new AmendmentOutcome.Pending();
-    }
+    return outcomes.getStatus(amendmentId);
   }
 
   @Override
@@ -537,8 +364,8 @@ public final class AmendmentCoordinator implements AmendmentService {
         new SpooledOutput(
             Path.of(System.getProperty("java.io.tmpdir")),
             context.diskBudget().createReservation(principal.name()))) {
-      handleBody(
-          body.readNBytes(SMALL_BODY_BYTES),
+      bodies.handleBody(
+          body.readNBytes(RequestBodies.SMALL_BODY_BYTES),
           body,
           parser,
           principal,
@@ -555,15 +382,10 @@ public final class AmendmentCoordinator implements AmendmentService {
 
   @Override
   public void writeHistory(
-      DocumentId id,
-      long beforeVersion,
-      int limit,
-      ChangeFormat format,
-      Principal principal,
-      OutputStream output,
-      QueryContext limits)
+      HistoryRequest request, Principal principal, OutputStream output, QueryContext limits)
       throws IOException {
-    createReport(principal, format, limits).writeHistory(id, beforeVersion, limit, output);
+    createReport(principal, request.format(), limits)
+        .writeHistory(request.id(), request.beforeVersion(), request.limit(), output);
   }
 
   private ChangeReport createReport(Principal principal, ChangeFormat format, QueryContext limits) {

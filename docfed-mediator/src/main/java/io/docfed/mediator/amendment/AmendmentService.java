@@ -92,17 +92,9 @@ public interface AmendmentService extends AutoCloseable {
   /**
    * Writes a page of a document's amendments, newest first, as {@code {"amendments": [{"version",
    * "amendment_id", "user", "time", "reason", "operation", "changes"}], "next_before"}}.
-   *
-   * @param beforeVersion only older amendments are written; Long.MAX_VALUE for the first page
    */
   void writeHistory(
-      DocumentId id,
-      long beforeVersion,
-      int limit,
-      ChangeFormat format,
-      Principal principal,
-      OutputStream output,
-      QueryContext limits)
+      HistoryRequest request, Principal principal, OutputStream output, QueryContext limits)
       throws IOException;
 
   /** Writes a history without a deadline or a memory budget. */
@@ -115,10 +107,7 @@ public interface AmendmentService extends AutoCloseable {
       OutputStream output)
       throws IOException {
     writeHistory(
-        id,
-        beforeVersion,
-        limit,
-        format,
+        new HistoryRequest(id, beforeVersion, limit, format),
         principal,
         output,
         QueryContext.createUnlimited(Deadline.createUnlimited()));

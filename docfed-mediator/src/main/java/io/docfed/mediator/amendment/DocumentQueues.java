@@ -4,12 +4,14 @@ import com.google.common.base.Stopwatch;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
@@ -56,6 +58,44 @@ final class DocumentQueues {
 
   /** Waits for the result. Every call behind it has a timeout. */
   PendingAmendment.Result run(PendingAmendment amendment) {
+    PendingAmendment.Result result = runInQueue(amendment);
+    if (result instanceof PendingAmendment.Refused(DocfedException error)
+        && (error.getCode() == ErrorCode.NOT_FOUND
+            || error.getCode() == ErrorCode.ALREADY_EXISTS)) {
+      result = Objects.requireNonNullElse(retryOnCurrentMirrors(amendment), result);
+    }
+    return result;
+  }
+
+  /**
+   * An owner may have inserted or deleted the header just before the request. Returns null if that
+   * is impossible, or cannot be found out.
+   */
+  private PendingAmendment.@Nullable Result retryOnCurrentMirrors(PendingAmendment refused) {
+    List<Source> liveRoots =
+        context.federation().getRootGroup().sources().stream().filter(Source::isLive).toList();
+    if (liveRoots.isEmpty()) {
+      return null;
+    }
+    PendingAmendment retry;
+    try {
+      LiveAttempt.sendBarriers(context, liveRoots).awaitAll();
+      retry =
+          new PendingAmendment(
+              refused.request,
+              refused.guard,
+              context.log().readHead(Deadline.createUnlimited()),
+              refused.epoch,
+              null);
+    } catch (DocfedException _) {
+      // The refusal is within the mirrors' max_staleness.
+      return null;
+    }
+    retry.maxBatchSize = refused.maxBatchSize;
+    return runInQueue(retry);
+  }
+
+  private PendingAmendment.Result runInQueue(PendingAmendment amendment) {
     DocumentId id = amendment.request.id();
     List<PendingAmendment> newQueue = new ArrayList<>();
     List<PendingAmendment> queue =

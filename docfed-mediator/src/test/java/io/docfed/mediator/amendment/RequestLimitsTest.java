@@ -83,10 +83,8 @@ class RequestLimitsTest extends AmendmentFixture {
 
   private void writeHistory(ByteArrayOutputStream output, Deadline deadline) throws IOException {
     coordinator.writeHistory(
-        DocumentId.of(1),
-        Long.MAX_VALUE,
-        1,
-        new ChangeFormat(0, Long.MAX_VALUE, false),
+        new HistoryRequest(
+            DocumentId.of(1), Long.MAX_VALUE, 1, new ChangeFormat(0, Long.MAX_VALUE, false)),
         Principal.ADMINISTRATOR,
         output,
         QueryContext.createUnlimited(deadline));

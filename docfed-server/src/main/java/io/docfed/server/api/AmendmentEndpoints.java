@@ -5,6 +5,7 @@ import io.docfed.mediator.access.Role;
 import io.docfed.mediator.amendment.AmendmentOutcome;
 import io.docfed.mediator.amendment.AmendmentService;
 import io.docfed.mediator.amendment.ChangeFormat;
+import io.docfed.mediator.amendment.HistoryRequest;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -151,10 +152,7 @@ public final class AmendmentEndpoints {
     int limit = (int) parameters.getLong("limit", 1, MAX_HISTORY_PAGE, 100);
     QueryContext limits = exchange.request().start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS);
     amendments.writeHistory(
-        id,
-        before,
-        limit,
-        parseFormat(parameters),
+        new HistoryRequest(id, before, limit, parseFormat(parameters)),
         exchange.getPrincipal(),
         exchange.asOutputStream(),
         limits);

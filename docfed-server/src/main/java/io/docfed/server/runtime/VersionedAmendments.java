@@ -5,11 +5,11 @@ import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.amendment.AmendmentOutcome;
 import io.docfed.mediator.amendment.AmendmentService;
 import io.docfed.mediator.amendment.ChangeFormat;
+import io.docfed.mediator.amendment.HistoryRequest;
 import io.docfed.mediator.amendment.OutdatedAmendmentException;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
-import io.docfed.model.id.DocumentId;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -112,20 +112,13 @@ public final class VersionedAmendments implements AmendmentService {
 
   @Override
   public void writeHistory(
-      DocumentId id,
-      long beforeVersion,
-      int limit,
-      ChangeFormat format,
-      Principal principal,
-      OutputStream output,
-      QueryContext limits)
+      HistoryRequest request, Principal principal, OutputStream output, QueryContext limits)
       throws IOException {
     writeWithRetry(
         output,
         limits.getDeadline(),
         true,
-        (service, target) ->
-            service.writeHistory(id, beforeVersion, limit, format, principal, target, limits));
+        (service, target) -> service.writeHistory(request, principal, target, limits));
   }
 
   private interface Report {

@@ -130,7 +130,22 @@ type SourceNode = {
   served_request_count: number | null;
 };
 type Definition = { version: number; pending: { version: number; steps: string[] } | null };
-type Cluster = { snapshot: number | null; definition: Definition; source_nodes: SourceNode[] };
+type LiveSource = {
+  source: string;
+  state: string;
+  reason: string;
+  node: string;
+  lag_ms?: number | null;
+  retained_wal_bytes?: number | null;
+  invalid_row_count?: number | null;
+};
+
+type Cluster = {
+  live_sources?: LiveSource[];
+  snapshot: number | null;
+  definition: Definition;
+  source_nodes: SourceNode[];
+};
 type ViewReplica = {
   name: string;
   node: string;

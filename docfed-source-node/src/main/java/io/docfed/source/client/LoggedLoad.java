@@ -9,26 +9,57 @@ import io.docfed.source.store.BulkLoad;
 import io.docfed.source.wire.DocumentEncoder;
 import io.docfed.source.wire.LoggedImport;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 
-/** A shard's only load of an import, whose documents also go to the commit log. */
+/** A load of an import whose documents also go to the commit log. */
 public final class LoggedLoad implements BulkLoad {
+  /** A chunk that has reached this size ends with its document. */
+  private static final int MIN_CHUNK_BYTES = 192 << 10;
+
+  /**
+   * The chunks of all loads of one shard and import, which read as those of a single load.
+   * Thread-safe.
+   */
+  public static final class Upload {
+    private final CommitLog log;
+    private final String importId;
+    private final Shard shard;
+    private final Deadline deadline;
+    private final AtomicLong documentCount = new AtomicLong();
+
+    /** Held from a document's first chunk to its last, so that those are consecutive. */
+    private final ReentrantLock lock = new ReentrantLock();
+
+    private long chunkCount;
+
+    public Upload(CommitLog log, String importId, Shard shard, Deadline deadline) {
+      this.log = log;
+      this.importId = importId;
+      this.shard = shard;
+      this.deadline = deadline;
+    }
+
+    /** Returns the shard's manifest, once every load has finished. */
+    public byte[] getManifest() {
+      return new LoggedImport(chunkCount, documentCount.get()).encode();
+    }
+  }
+
   private final BulkLoad target;
-  private final CommitLog log;
-  private final String importId;
-  private final Shard shard;
-  private final Deadline deadline;
+  private final Upload upload;
   private final DocumentEncoder encoder = new DocumentEncoder(this::uploadChunk);
   private CompletableFuture<?> previousUpload = CompletableFuture.completedFuture(true);
-  private long chunkCount;
-  private long documentCount;
 
+  public LoggedLoad(BulkLoad target, Upload upload) {
+    this.target = target;
+    this.upload = upload;
+  }
+
+  /** Creates a shard's only load. */
   public LoggedLoad(
       BulkLoad target, CommitLog log, String importId, Shard shard, Deadline deadline) {
-    this.target = target;
-    this.log = log;
-    this.importId = importId;
-    this.shard = shard;
-    this.deadline = deadline;
+    this(target, new Upload(log, importId, shard, deadline));
   }
 
   /**
@@ -42,31 +73,53 @@ public final class LoggedLoad implements BulkLoad {
   @Override
   public void add(Document document) {
     target.add(document);
-    encoder.writeDocument(document);
-    documentCount++;
+    try {
+      encoder.writeDocument(document);
+      if (upload.lock.isHeldByCurrentThread() || encoder.getPendingBytes() >= MIN_CHUNK_BYTES) {
+        encoder.flush();
+      }
+    } finally {
+      releaseLock();
+    }
+    upload.documentCount.incrementAndGet();
   }
 
   /** Uploads one chunk while the next is encoded. */
   private void uploadChunk(byte[] documents) {
     for (byte[] part : LoggedImport.splitChunk(documents)) {
-      var _ = deadline.await(previousUpload);
-      ImportChunkId id = new ImportChunkId(importId, shard.getName(), chunkCount++);
+      var _ = upload.deadline.await(previousUpload);
+      if (!upload.lock.isHeldByCurrentThread()) {
+        upload.lock.lock();
+      }
+      ImportChunkId id =
+          new ImportChunkId(upload.importId, upload.shard.getName(), upload.chunkCount++);
       previousUpload =
           CompletableFuture.runAsync(
-              () -> log.uploadImportChunk(id, part, deadline), Thread::startVirtualThread);
+              () -> upload.log.uploadImportChunk(id, part, upload.deadline),
+              Thread::startVirtualThread);
+    }
+  }
+
+  private void releaseLock() {
+    if (upload.lock.isHeldByCurrentThread()) {
+      upload.lock.unlock();
     }
   }
 
   @Override
   public void finish() {
-    encoder.flush();
-    var _ = deadline.await(previousUpload);
+    try {
+      encoder.flush();
+    } finally {
+      releaseLock();
+    }
+    var _ = upload.deadline.await(previousUpload);
     target.finish();
   }
 
   /** Returns the shard's manifest, after {@link #finish}. */
   public byte[] getManifest() {
-    return new LoggedImport(chunkCount, documentCount).encode();
+    return upload.getManifest();
   }
 
   @Override

@@ -44,6 +44,10 @@ public final class DocumentEncoder {
     }
   }
 
+  public int getPendingBytes() {
+    return chunk.size();
+  }
+
   /** Emits the last chunk. */
   public void flush() {
     if (chunk.size() > 0) {

@@ -3,6 +3,7 @@ package io.docfed.source.capture;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.id.IdList;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,14 @@ public interface ChangeStream extends AutoCloseable {
    * ranges together contain each row that has no event during the scan, and may repeat others.
    */
   boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer);
+
+  /**
+   * Like {@link #scanNextRange}, but may read a range for each consumer, on a thread of its own.
+   * Every call has the same consumers.
+   */
+  default boolean scanNextRanges(List<BiConsumer<RowKey, CapturedRow>> consumers) {
+    return scanNextRange(consumers.getFirst());
+  }
 
   /** Reads the current rows of some documents in one fragment. */
   void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer);

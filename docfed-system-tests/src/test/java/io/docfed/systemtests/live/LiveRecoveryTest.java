@@ -181,6 +181,30 @@ class LiveRecoveryTest {
   }
 
   @Test
+  void largeFirstLoadHasEveryRowOnceAlsoWhenItIsReplayedFromTheLog() throws Exception {
+    OrderDatabases databases = OrderDatabases.start();
+    databases.execute(
+        "stock",
+        "INSERT INTO lines SELECT i, n, 'screw', i + n, repeat('x', 400) FROM generate_series(100, 2099) i, generate_series(10, 39) n;"
+            + " INSERT INTO lines SELECT i, n, 'screw', n, repeat('y', 400) FROM unnest('{150, 1500, 2090}'::int[]) i, generate_series(100, 2999) n");
+    databases.execute(
+        "south",
+        "INSERT INTO orders (order_id) SELECT i FROM generate_series(100, 2099) i ON CONFLICT DO NOTHING");
+    ObjectNode definition = databases.createFederation();
+    definition.remove("materialized_views");
+    try (LiveCluster cluster = LiveCluster.start(databases, definition)) {
+      String sql =
+          "SELECT count(*) * 1000000000 + sum(quantity) AS n FROM lines WHERE product = 'screw'";
+      List<String> expected = databases.queryStrings("stock", sql);
+      assertThat(cluster.queryCurrent(sql).getColumn("n")).isEqualTo(expected);
+      cluster.federation().eraseNode(cluster.fetchStatus("stock").path("node").asText());
+      cluster.federation().startStoppedSources();
+      Polling.waitUntil("the source answers", () -> cluster.queryCurrent(sql).status() != 503);
+      assertThat(cluster.queryCurrent(sql).getColumn("n")).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void scanThatWaitsForATableRewriteReadsAllRows() throws Exception {
     try (OrderDatabases databases = OrderDatabases.start();
         Connection owner = databases.getServer().connect("south")) {

@@ -2,6 +2,7 @@
 import { callApi } from "../api.js";
 import { createBanner, describeError } from "../banners.js";
 import { createElement, setChildren } from "../dom.js";
+import { createLiveList } from "./live-list.js";
 import { createRunningQueries } from "./running-queries.js";
 import { createSourceMap } from "./source-map.js";
 import { createViewList } from "./view-list.js";
@@ -25,6 +26,7 @@ function describePendingChange({ pending }) {
 /** @param {Schema} schema @param {AbortSignal} signal */
 export function createSourcesPage(schema, signal) {
   const sourceMap = createSourceMap(schema);
+  const liveList = createLiveList();
   const viewList = createViewList();
   const runningQueries = createRunningQueries();
   const summary = createElement("span.muted");
@@ -35,6 +37,7 @@ export function createSourcesPage(schema, signal) {
     { hidden: true },
     change,
     createElement("section.card", sourceMap.element),
+    liveList.element,
     viewList.element,
     runningQueries.element,
   );
@@ -50,6 +53,7 @@ export function createSourcesPage(schema, signal) {
       const notice = describePendingChange(cluster.definition);
       if (change.textContent !== notice) setChildren(change, notice === "" ? [] : createBanner("info", notice));
       sourceMap.showNodes(cluster.source_nodes);
+      liveList.showSources(cluster.live_sources ?? []);
       viewList.showReplicas(views);
       runningQueries.showQueries(queries);
       setChildren(failure);

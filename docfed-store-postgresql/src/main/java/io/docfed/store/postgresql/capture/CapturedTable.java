@@ -133,6 +133,11 @@ final class CapturedTable {
         qualifiedName);
   }
 
+  /** Returns the relation {@code t(id)} of the table and its partitions. */
+  Sql selectDescendants() {
+    return table.getCatalog().selectDescendants();
+  }
+
   Sql matchIds(IdList ids) {
     return table.matchIds("t", ids);
   }
@@ -178,7 +183,9 @@ final class CapturedTable {
         problems.put(fieldIndex, e.redact(PROBLEM_LOCATION).getMessage());
       }
     }
-    return new CapturedRow(new Row(values), Set.copyOf(omittedFields), Map.copyOf(problems));
+    return omittedFields.isEmpty() && problems.isEmpty()
+        ? CapturedRow.of(new Row(values))
+        : new CapturedRow(new Row(values), Set.copyOf(omittedFields), Map.copyOf(problems));
   }
 
   /** Passes a row without omitted columns to the consumer. */

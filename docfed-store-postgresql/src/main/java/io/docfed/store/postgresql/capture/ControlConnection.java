@@ -31,6 +31,10 @@ final class ControlConnection implements AutoCloseable {
     lifetime.addCancelListener(canceller);
   }
 
+  ControlConnection createSibling() {
+    return new ControlConnection(database, lifetime);
+  }
+
   MappedDatabase getDatabase() {
     return database;
   }

@@ -9,6 +9,7 @@ import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.store.postgresql.table.Sql;
 import java.nio.ByteBuffer;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -63,7 +64,7 @@ final class PostgresChangeStream implements ChangeStream {
     this.slots = slots;
     this.clusterId = clusterId;
     this.start = start;
-    scan = new TableScan(control, start.tables());
+    scan = new TableScan(control, this::openScanConnection, start.tables());
     decoder = new PgOutputDecoder(start, events::add, pendingXids::add);
   }
 
@@ -163,7 +164,36 @@ final class PostgresChangeStream implements ChangeStream {
 
   @Override
   public boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer) {
-    return scan.scanNextRange(consumer);
+    return scanNextRanges(List.of(consumer));
+  }
+
+  @Override
+  public boolean scanNextRanges(List<BiConsumer<RowKey, CapturedRow>> consumers) {
+    return scan.scanNextRanges(consumers);
+  }
+
+  /** The URL may denote another server by now, whose rows this stream's barriers do not cover. */
+  private ControlConnection openScanConnection() {
+    ControlConnection opened = control.createSibling();
+    try {
+      checkServer(opened.call(this::hasReader));
+      return opened;
+    } catch (RuntimeException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  private boolean hasReader(Connection connection) throws SQLException {
+    return slots.hasReader(connection, start.position().slotName(), reader.getServerProcessId());
+  }
+
+  private void checkServer(boolean hasReader) {
+    if (!hasReader) {
+      throw control
+          .getDatabase()
+          .createUnreachable("it no longer serves the slot " + start.position().slotName());
+    }
   }
 
   @Override
@@ -204,11 +234,7 @@ final class PostgresChangeStream implements ChangeStream {
   @Override
   public long checkRetainedBytes() {
     String slotName = start.position().slotName();
-    int processId = reader.getServerProcessId();
-    if (!control.callOnNewConnection(
-        connection -> slots.hasReader(connection, slotName, processId))) {
-      throw control.getDatabase().createUnreachable("it no longer serves the slot " + slotName);
-    }
+    checkServer(control.callOnNewConnection(this::hasReader));
     return control.call(
         connection -> {
           if (Sql.of("SELECT WHERE {}", Prerequisites.MAY_BE_SYNCHRONOUS).queryExists(connection)) {
@@ -223,6 +249,7 @@ final class PostgresChangeStream implements ChangeStream {
 
   @Override
   public void close() {
+    scan.close();
     reader.close();
     control.close();
   }

@@ -56,7 +56,7 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
                       .bindCheckedTables(allowsAmendments));
       List<String> warnings = new ArrayList<>(control.call(slots::describeIdleSlots));
       if (scansValues) {
-        warnings.addAll(listInvalidRows(new TableScan(control, tables)));
+        warnings.addAll(listInvalidRows(new TableScan(control, control::createSibling, tables)));
       }
       return warnings;
     }
@@ -75,7 +75,7 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
           }
         };
     for (boolean hasNext = true; hasNext && descriptions.size() < MAX_REPORTED_ROWS; ) {
-      hasNext = scan.scanNextRange(collector);
+      hasNext = scan.scanNextRanges(List.of(collector));
     }
     return descriptions;
   }

@@ -1,124 +1,121 @@
 package io.docfed.store.postgresql.capture;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
+import io.docfed.model.DocfedException;
 import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.CapturedRow;
+import io.docfed.source.capture.LoadTasks;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyOut;
+import java.util.function.Supplier;
 
 /**
- * Reads all mapped tables in ranges of a unique index. Each range is one transaction, so the scan
- * holds no lock and no snapshot for long.
+ * Reads all mapped tables, one after the other. It splits a large one among several connections.
  */
-final class TableScan {
-  private static final int RANGE_ROW_COUNT = 20_000;
-  private static final String LOCK_NOT_AVAILABLE = "55P03";
+final class TableScan implements AutoCloseable {
+  private static final long MIN_PART_BYTES = 8 << 20;
+  private static final long SAMPLE_BYTES = 4 << 20;
 
-  private final ControlConnection control;
+  /** The first is the caller's. */
+  private final List<ControlConnection> connections = new ArrayList<>();
+
+  private final Supplier<ControlConnection> connectionFactory;
   private final Deque<CapturedTable> remainingTables;
-  private @Nullable String @Nullable [] lastRow;
+  private List<RangeScan> parts = List.of();
 
-  TableScan(ControlConnection control, List<CapturedTable> tables) {
-    this.control = control;
+  /** The factory's connections must reach the same server as control. */
+  TableScan(
+      ControlConnection control,
+      Supplier<ControlConnection> connectionFactory,
+      List<CapturedTable> tables) {
+    connections.add(control);
+    this.connectionFactory = connectionFactory;
     remainingTables = new ArrayDeque<>(tables);
   }
 
-  /** Returns false after the last range. Reads nothing while the owner has locked the table. */
-  boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer) {
-    CapturedTable table = remainingTables.getFirst();
-    boolean isLastRange = control.call(connection -> copyRange(connection, table, consumer));
-    if (isLastRange) {
+  /** See {@link ChangeStream#scanNextRanges}. */
+  boolean scanNextRanges(List<BiConsumer<RowKey, CapturedRow>> consumers) {
+    if (parts.isEmpty()) {
+      parts = splitTable(remainingTables.getFirst(), consumers.size());
+    }
+    List<Supplier<Boolean>> tasks = new ArrayList<>();
+    for (RangeScan part : parts) {
+      ControlConnection control = connections.get(tasks.size());
+      BiConsumer<RowKey, CapturedRow> consumer = consumers.get(tasks.size());
+      tasks.add(() -> control.call(connection -> part.copyNextRange(connection, consumer)));
+    }
+    if (!LoadTasks.callAll(LoadTasks.NEW_THREADS, tasks).contains(false)) {
       remainingTables.removeFirst();
-      lastRow = null;
+      parts = List.of();
+    }
+    if (remainingTables.isEmpty()) {
+      close();
     }
     return !remainingTables.isEmpty();
   }
 
-  private boolean copyRange(
-      Connection connection, CapturedTable table, BiConsumer<RowKey, CapturedRow> consumer)
-      throws SQLException {
-    // COPY takes its snapshot before its locks, and a rewritten table is empty to an older
-    // snapshot.
-    Sql.of("BEGIN").execute(connection);
-    boolean isLastRange = false;
+  private List<RangeScan> splitTable(CapturedTable table, int maxCount) {
+    List<String> bounds =
+        maxCount == 1
+            ? List.of()
+            : connections.getFirst().call(connection -> sampleBounds(connection, table, maxCount));
     try {
-      Sql.of("{} LIMIT 0", table.selectRows()).execute(connection);
-      isLastRange = copyRows(connection, table, consumer) < RANGE_ROW_COUNT;
-    } catch (SQLException e) {
-      if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
-        throw e;
+      while (connections.size() <= bounds.size()) {
+        connections.add(connectionFactory.get());
       }
+    } catch (DocfedException _) {
+      // The role or the server may allow no further connections.
+      bounds = List.of();
     }
-    Sql.of("ROLLBACK").execute(connection);
-    return isLastRange;
+    List<RangeScan> scans = new ArrayList<>();
+    for (int index = 0; index <= bounds.size(); index++) {
+      scans.add(
+          new RangeScan(
+              table,
+              index == 0 ? null : bounds.get(index - 1),
+              index == bounds.size() ? null : bounds.get(index)));
+    }
+    return scans;
   }
 
-  /** Returns the number of rows. */
-  private int copyRows(
-      Connection connection, CapturedTable table, BiConsumer<RowKey, CapturedRow> consumer)
+  /**
+   * Returns ascending values of the index's first column, with about equally many rows between
+   * them.
+   */
+  private static List<String> sampleBounds(Connection connection, CapturedTable table, int maxCount)
       throws SQLException {
-    CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(formatCopy(table));
-    int columnCount = table.listColumnNames().size();
-    int rowCount = 0;
-    for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
-      @Nullable String[] texts = parseLine(line, columnCount);
-      table.deliverRow(texts, consumer);
-      lastRow = texts;
-      rowCount++;
+    try {
+      long byteCount =
+          Sql.of("SELECT sum(pg_relation_size(id)) FROM {}", table.selectDescendants())
+              .queryLong(connection);
+      int count = Math.clamp(byteCount / MIN_PART_BYTES, 1, maxCount);
+      return count == 1
+          ? List.of()
+          : Sql.of(
+                  "SELECT bound::text FROM unnest((SELECT percentile_disc(ARRAY(SELECT n / {}::float8 FROM generate_series(1, {}) n)) WITHIN GROUP (ORDER BY t.{}) FROM {} t TABLESAMPLE SYSTEM ({}))) bound",
+                  count,
+                  count - 1,
+                  Sql.quoteName(table.listScanKeyNames().getFirst()),
+                  table.getQualifiedName(),
+                  100.0 * SAMPLE_BYTES / byteCount)
+              .queryStrings(connection);
+    } catch (SQLException e) {
+      if (RangeScan.LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+        return List.of();
+      }
+      throw e;
     }
-    return rowCount;
   }
 
-  /** COPY takes no parameters. Unlike a query, it sends one row at a time. */
-  private String formatCopy(CapturedTable table) {
-    StringJoiner keys = new StringJoiner(", ");
-    StringJoiner bounds = new StringJoiner(", ");
-    for (String name : table.listScanKeyNames()) {
-      keys.add("t." + Sql.quoteName(name));
-      if (lastRow != null) {
-        String text = requireNonNull(lastRow[table.listColumnNames().indexOf(name)]);
-        bounds.add(Sql.quoteLiteral(text) + "::" + table.getColumn(name).sqlType());
-      }
+  @Override
+  public void close() {
+    while (connections.size() > 1) {
+      connections.removeLast().close();
     }
-    return "COPY (%s%s ORDER BY %s LIMIT %d) TO STDOUT"
-        .formatted(
-            table.selectRows().text(),
-            lastRow == null ? "" : " WHERE (%s) > (%s)".formatted(keys, bounds),
-            keys,
-            RANGE_ROW_COUNT);
-  }
-
-  /** Parses a line of COPY's text format, and overwrites it. The server sends no octal escapes. */
-  private static @Nullable String[] parseLine(byte[] line, int columnCount) {
-    @Nullable String[] texts = new String[columnCount];
-    int position = 0;
-    for (int index = 0; index < columnCount; index++, position++) {
-      int start = position;
-      int end = position;
-      boolean isNull = false;
-      for (; line[position] != '\t' && line[position] != '\n'; position++) {
-        byte value = line[position];
-        if (value == '\\') {
-          value = line[++position];
-          isNull = value == 'N';
-          int escapeIndex = "btnvfr".indexOf(value);
-          value = escapeIndex < 0 ? value : (byte) ('\b' + escapeIndex);
-        }
-        line[end++] = value;
-      }
-      texts[index] = isNull ? null : new String(line, start, end - start, UTF_8);
-    }
-    return texts;
   }
 }
