@@ -25,6 +25,6 @@ E is the last snapshot that the mediator read. S is the query's own, read as alw
 
 No row and no error leaves before step 4 or 5, so a mediator that cannot read the log still answers nothing. In step 4 the matching documents are the same at E and S, with the same content. The result is then the same if it depends on nothing else, so a statement must have one scan and no subquery of other documents. Read-only and live sources change without a commit that names the document, and turn early reads off.
 
-Clocks decide only whether to try. A mediator does so if the fastest of its last 512 reads took 1 ms, and while fewer than one query in 20 is discarded. A statement that sorts or groups in the mediator is excluded, because its first row can take seconds.
+Clocks decide only whether to try. A mediator does so if its fastest read so far took 1 ms, and while fewer than one query in 20 is discarded. A statement that sorts or groups in the mediator is excluded, because its first row can take seconds.
 
 The audit log's first record names E, and its last one S.

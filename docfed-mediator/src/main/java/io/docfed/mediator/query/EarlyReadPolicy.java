@@ -16,8 +16,11 @@ public final class EarlyReadPolicy implements SnapshotProvider {
   private static final long MIN_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_SNAPSHOT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The round trip is the fastest of this many reads, which excludes the time spent in queues. */
-  private static final int READS_PER_WINDOW = 512;
+  /**
+   * The round trip is the fastest of all reads, and of at least this many. A recent minimum would
+   * rise on saturated processors, where the validation only adds load.
+   */
+  private static final int MIN_READ_COUNT = 512;
 
   /** At most one query in this many runs twice. */
   private static final int QUERIES_PER_DISCARD = 20;
@@ -36,9 +39,8 @@ public final class EarlyReadPolicy implements SnapshotProvider {
   private final Mode mode;
   private @Nullable Snapshot lastSnapshot;
   private long lastReadNanos;
-  private long roundTripNanos;
-  private long minWindowNanos = Long.MAX_VALUE;
-  private int windowReadCount;
+  private long roundTripNanos = Long.MAX_VALUE;
+  private long readCount;
   private int credit;
 
   private EarlyReadPolicy(SnapshotProvider snapshots, Mode mode) {
@@ -72,12 +74,8 @@ public final class EarlyReadPolicy implements SnapshotProvider {
       lastSnapshot = snapshot;
     }
     credit = Math.min(MAX_CREDIT, credit + 1);
-    minWindowNanos = Math.min(minWindowNanos, lastReadNanos - startNanos);
-    if (++windowReadCount == READS_PER_WINDOW) {
-      roundTripNanos = minWindowNanos;
-      minWindowNanos = Long.MAX_VALUE;
-      windowReadCount = 0;
-    }
+    roundTripNanos = Math.min(roundTripNanos, lastReadNanos - startNanos);
+    readCount++;
   }
 
   @Override
@@ -90,7 +88,7 @@ public final class EarlyReadPolicy implements SnapshotProvider {
 
   private synchronized @Nullable Snapshot findEarlySnapshot() {
     return mode == Mode.ALWAYS
-            || (Math.min(roundTripNanos, minWindowNanos) >= MIN_ROUND_TRIP_NANOS
+            || (readCount >= MIN_READ_COUNT && roundTripNanos >= MIN_ROUND_TRIP_NANOS
                 && credit > 0
                 && System.nanoTime() - lastReadNanos < MAX_SNAPSHOT_AGE_NANOS)
         ? lastSnapshot
