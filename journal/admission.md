@@ -68,7 +68,7 @@ Those mechanisms are gone. One queue class serves five levels (`Level`), which d
 | Every long query queues again after each quantum | 45 of 1,000 queries of 8 s were answered and 131 timed out, at three times the capacity |
 | **It keeps its slot if it has no time to wait** | 148 answered, 5 timed out |
 
-Amendments had 1,024 slots, more than most clients have connections, so their queue never formed and they waited inside the sources instead. They now start with 128, under the same adaptive limit as searches. A lease lasts 0.1 s instead of 1 s while a node is stalled, so that the smaller lane does not fill with requests for that node.
+Amendments had 1,024 slots, more than most clients have connections, so their queue never formed and they waited inside the sources instead. They now have 128. An adaptive limit was tried first: 2,500 amendments a second on four busy cores then still timed out in the client, probably because noise raised the limit above its 400 connections. A lease lasts 0.1 s instead of 1 s while a node is stalled, so that the smaller lane does not fill with requests for that node.
 
 ## One memory pool
 

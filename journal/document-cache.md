@@ -26,12 +26,12 @@ The entries are in a ring outside the heap. A cache of gigabytes on the heap wou
 Every head that a mediator reads carries the id bounds of the commits since the previous head. `ChangeIndex` writes each commit's number into a table by the hash of its id. The invariants are:
 
 1. A query uses or adds entries only once the index has all commits up to its snapshot.
-2. A commit that is unknown, or whose bounds are not exactly one id, counts for all documents. That includes empty bounds, which a first adoption has.
+2. A commit that is unknown, or has wide bounds and no list of ids, counts for all documents. That includes empty bounds, which a first adoption has.
 3. An entry of snapshot E answers at snapshot S only if the document's bound is at most the smaller of the two. No commit between them then changed it.
 4. An entry answers only its own projection and version floor, in its own version of the definition. Hidden fields and `max_collection_size` are part of the projection, and a row filter is applied by the search.
 5. An entry holds every projected row. Partial and continued fetches add none.
 
-A live source's commits have wide bounds, so each would empty the cache. It is off in such federations.
+A live source's commits have wide bounds, so each emptied the first version of the cache. The head now also lists the ids of commits of several documents, up to 2,048 in all. Bounds of up to 1,024 ids, as of a small import, are enumerated.
 
 ## Outages
 

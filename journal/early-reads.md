@@ -18,12 +18,12 @@ On machines with a round trip of 2 ms, the typical search took 15.4 ms and waite
 E is the last snapshot that the mediator read. S is the query's own, read as always after its arrival.
 
 1. The query computes its first row at E. Meanwhile another thread reads S.
-2. S names the documents C that the commits in (E, S] changed. If a commit is unknown or is not of exactly one document, or there are more than 32, go to step 5.
+2. S names the documents C that the commits in (E, S] changed. If those of a commit are unknown, or there are more than 32, go to step 5.
 3. Two counts, one at E and one at S, test whether any document of C matches the filter, which includes the user's row filter. A match, an error or 100 ms without an answer go to step 5.
 4. The query continues at E, and reports S, also in its cursor.
 5. Otherwise it is discarded, and runs at S.
 
-No row and no error leaves before step 4 or 5, so a mediator that cannot read the log still answers nothing. In step 4 the matching documents are the same at E and S, with the same content. The result is then the same if it depends on nothing else, so a statement must have one scan and no subquery of other documents. Read-only and live sources change without a commit that names the document, and turn early reads off.
+No row and no error leaves before step 4 or 5, so a mediator that cannot read the log still answers nothing. In step 4 the matching documents are the same at E and S, with the same content. The result is then the same if it depends on nothing else, so a statement must have one scan and no subquery of other documents. A read-only source changes without a commit, and a live one changes too many documents between two snapshots, so both turn early reads off.
 
 Clocks decide only whether to try. A mediator does so if its fastest read so far took 1 ms, and while fewer than one query in 20 is discarded. A statement that sorts or groups in the mediator is excluded, because its first row can take seconds.
 

@@ -113,7 +113,8 @@ final class HeadTracker {
                     .recentChanges()
                     .append(
                         number,
-                        changedIds.subList((int) Math.max(0, repeatedCount), changedIds.size())));
+                        changedIds.subList((int) Math.max(0, repeatedCount), changedIds.size()),
+                        update.idsByCommit()));
     LogHead next =
         new LogHead(
             snapshot,

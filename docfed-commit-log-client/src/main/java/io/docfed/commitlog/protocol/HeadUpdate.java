@@ -1,7 +1,9 @@
 package io.docfed.commitlog.protocol;
 
+import com.google.common.collect.ImmutableMap;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.capture.MirrorHeads;
+import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
@@ -14,6 +16,8 @@ import java.util.Map;
  *
  * @param containsKnown whether the log contains that position
  * @param changedShards the last commits above that position, by shard name
+ * @param idsByCommit the exact ids of those of the commits that have several, unless all together
+ *     are many
  * @param changedIds the id bounds of the last consecutive commits above that position
  */
 public record HeadUpdate(
@@ -25,6 +29,7 @@ public record HeadUpdate(
     long definitionVersion,
     Map<String, Long> changedShards,
     List<IdRange> changedIds,
+    Map<Long, IdList> idsByCommit,
     MirrorHeads mirrors) {
   void write(ByteWriter output) {
     output.writeBoolean(containsKnown);
@@ -35,6 +40,12 @@ public record HeadUpdate(
     output.writeVarLong(definitionVersion);
     Codecs.writeMap(output, changedShards, ByteWriter::writeVarLong);
     Codecs.writeList(output, changedIds, IdRange::write);
+    output.writeVarLong(idsByCommit.size());
+    idsByCommit.forEach(
+        (number, ids) -> {
+          output.writeVarLong(number);
+          ids.write(output);
+        });
     mirrors.write(output);
   }
 
@@ -48,6 +59,8 @@ public record HeadUpdate(
         input.readVarLong(),
         Codecs.readMap(input, ByteReader::readVarLong),
         Codecs.readList(input, IdRange::read),
+        ImmutableMap.copyOf(
+            Codecs.readList(input, entry -> Map.entry(entry.readVarLong(), IdList.read(entry)))),
         MirrorHeads.read(input));
   }
 }

@@ -13,6 +13,7 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.storage.KeyValueStore;
 import java.util.ArrayList;
@@ -125,6 +126,11 @@ public final class Archive {
       newestFirst.add(bounds);
     }
     return newestFirst.reversed();
+  }
+
+  /** See {@link RecentCommits#listExactIds}. */
+  Map<Long, IdList> listExactIds(long afterNumber) {
+    return recentCommits.listExactIds(afterNumber + 1, state.position.number());
   }
 
   /** Returns false only if no commit above afterNumber changed an id in the range. */

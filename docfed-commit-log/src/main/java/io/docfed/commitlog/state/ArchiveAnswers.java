@@ -60,6 +60,9 @@ public final class ArchiveAnswers {
         changedShards,
         archive.listChangedIds(
             Math.max(known.number(), state.getPosition().number() - MAX_CHANGED_ID_COUNT)),
+        state.getPosition().number() - known.number() > MAX_CHANGED_ID_COUNT
+            ? Map.of()
+            : archive.listExactIds(known.number()),
         archive.getCaptures().getHeads());
   }
 

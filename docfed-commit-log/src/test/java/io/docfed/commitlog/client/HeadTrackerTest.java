@@ -45,6 +45,7 @@ class HeadTrackerTest {
         LongStream.rangeClosed(knownNumber + 1, number)
             .mapToObj(HeadTrackerTest::createRange)
             .toList(),
+        Map.of(),
         MirrorHeads.NONE);
   }
 

@@ -8,8 +8,7 @@ import io.docfed.model.memory.HeapShare;
  * @param interactiveSlots queries that run concurrently while they are below the bulk thresholds of
  *     {@link Ticket}. The lane adds slots while that raises throughput
  * @param bulkSlots queries that run concurrently in each {@link Level} of heavy queries
- * @param amendmentSlots amendments that run concurrently, which share no slot with queries. They
- *     too get more while that raises throughput
+ * @param amendmentSlots amendments that run concurrently, which share no slot with queries
  * @param memoryBytes the memory that all requests together may reserve. The memory budget also
  *     includes a headroom for responses
  * @param maxRequestBytes the memory that one request may reserve

@@ -53,7 +53,7 @@ enum Level {
     int amendmentSlots = limits.amendmentSlots();
     return switch (this) {
       case AMENDMENT ->
-          new FairLane.Capacity(amendmentSlots, 8 * amendmentSlots, 32 * amendmentSlots, true);
+          new FairLane.Capacity(amendmentSlots, amendmentSlots, 32 * amendmentSlots, true);
       case INTERACTIVE ->
           new FairLane.Capacity(
               interactiveSlots, 32 * interactiveSlots, 7 * interactiveSlots, true);

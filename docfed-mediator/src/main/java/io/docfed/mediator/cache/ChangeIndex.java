@@ -3,11 +3,12 @@ package io.docfed.mediator.cache;
 import io.docfed.model.change.RecentChanges;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * An upper bound of each document's last commit, from the changes that snapshots carry. A commit
- * that is unknown, or is not of exactly one document, counts as a change of all. Thread-safe.
+ * whose ids are unknown counts as a change of all. Thread-safe.
  */
 public final class ChangeIndex {
   private final AtomicLongArray lastCommitsByHash;
@@ -31,12 +32,14 @@ public final class ChangeIndex {
 
   private synchronized void addChanges(RecentChanges changes) {
     for (long number = changes.getLastNumber(); number > indexedCommit; number--) {
-      DocumentId id = changes.findOnlyChangedId(number);
-      if (id == null) {
+      IdList ids = changes.findChangedIds(number);
+      if (ids == null) {
         lastWideCommit = number;
         break;
       }
-      lastCommitsByHash.accumulateAndGet(getSlotIndex(id), number, Math::max);
+      for (DocumentId id : ids) {
+        lastCommitsByHash.accumulateAndGet(getSlotIndex(id), number, Math::max);
+      }
     }
     indexedCommit = Math.max(indexedCommit, changes.getLastNumber());
   }

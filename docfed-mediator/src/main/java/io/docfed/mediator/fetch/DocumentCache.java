@@ -68,13 +68,9 @@ public final class DocumentCache {
     changes = new ChangeIndex((int) (store.getCapacityBytes() / STORE_BYTES_PER_CHANGE_SLOT) + 1);
   }
 
-  /**
-   * Returns null if no entry would be usable. A live source's commits each change many documents.
-   */
+  /** Returns null if the store is empty, or the federation keeps no copies. */
   public static @Nullable DocumentCache tryCreate(Federation federation, RingStore store) {
-    return store.getCapacityBytes() == 0
-            || federation.getMaterializedViews().isEmpty()
-            || !federation.listLiveSources().isEmpty()
+    return store.getCapacityBytes() == 0 || federation.getMaterializedViews().isEmpty()
         ? null
         : new DocumentCache(federation, store);
   }

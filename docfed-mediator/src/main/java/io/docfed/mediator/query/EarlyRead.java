@@ -74,17 +74,16 @@ public final class EarlyRead {
 
   /** Returns null if they are unknown or too many. */
   private @Nullable IdList findChangedIds(Snapshot current) {
-    long commitCount = current.number() - earlySnapshot.number();
-    if (commitCount < 0 || commitCount > MAX_CHANGED_COUNT) {
+    if (current.number() < earlySnapshot.number()) {
       return null;
     }
     List<DocumentId> ids = new ArrayList<>();
     for (long number = current.number(); number > earlySnapshot.number(); number--) {
-      DocumentId id = current.recentChanges().findOnlyChangedId(number);
-      if (id == null) {
+      IdList changedIds = current.recentChanges().findChangedIds(number);
+      if (changedIds == null || ids.size() + changedIds.size() > MAX_CHANGED_COUNT) {
         return null;
       }
-      ids.add(id);
+      ids.addAll(changedIds.toList());
     }
     return IdList.copyOf(ids);
   }

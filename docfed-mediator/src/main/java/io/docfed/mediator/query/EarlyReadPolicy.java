@@ -88,7 +88,8 @@ public final class EarlyReadPolicy implements SnapshotProvider {
 
   private synchronized @Nullable Snapshot findEarlySnapshot() {
     return mode == Mode.ALWAYS
-            || (readCount >= MIN_READ_COUNT && roundTripNanos >= MIN_ROUND_TRIP_NANOS
+            || (readCount >= MIN_READ_COUNT
+                && roundTripNanos >= MIN_ROUND_TRIP_NANOS
                 && credit > 0
                 && System.nanoTime() - lastReadNanos < MAX_SNAPSHOT_AGE_NANOS)
         ? lastSnapshot

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.docfed.model.change.RecentChanges;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ChangeIndexTest {
@@ -19,19 +23,32 @@ class ChangeIndexTest {
   void neverCallsAChangedDocumentUnchanged() {
     ChangeIndex index = new ChangeIndex(32);
     List<IdRange> commits = new ArrayList<>();
+    List<Predicate<DocumentId>> isChanged = new ArrayList<>();
     List<Snapshot> heads = new ArrayList<>();
     List<Long> accepted = new ArrayList<>();
     RecentChanges changes = RecentChanges.NONE;
     int unchangedCount = 0;
     for (int step = 0; step < 20_000; step++) {
       int addedCount = random.nextInt(50) == 0 ? 6 : random.nextInt(3);
+      Map<Long, IdList> idsByCommit = new HashMap<>();
       for (int i = 0; i < addedCount; i++) {
-        commits.add(drawChangedIds());
+        if (random.nextInt(10) == 0) {
+          IdList ids = IdList.of(DocumentId.of(random.nextInt(50)), DocumentId.of(1_000_000));
+          commits.add(ids.getRange());
+          idsByCommit.put((long) commits.size(), ids);
+        } else {
+          commits.add(drawChangedIds());
+        }
+        IdList exactIds = idsByCommit.get((long) commits.size());
+        IdRange range = commits.getLast();
+        isChanged.add(
+            id -> exactIds == null ? range.isEmpty() || range.contains(id) : exactIds.contains(id));
       }
       changes =
           changes.append(
               commits.size(),
-              commits.subList(commits.size() - Math.min(4, addedCount), commits.size()));
+              commits.subList(commits.size() - Math.min(4, addedCount), commits.size()),
+              idsByCommit);
       heads.add(new Snapshot(commits.size(), new long[0], changes));
       Snapshot snapshot = drawRecent(heads);
       assertThat(index.tryAdvance(snapshot)).isTrue();
@@ -42,10 +59,10 @@ class ChangeIndexTest {
       if (index.isUnchanged(id, snapshot.number(), other)) {
         unchangedCount++;
         assertThat(
-                commits.subList(
+                isChanged.subList(
                     (int) Math.min(other, snapshot.number()),
                     (int) Math.max(other, snapshot.number())))
-            .noneMatch(ids -> ids.isEmpty() || ids.contains(id));
+            .noneMatch(commit -> commit.test(id));
       }
     }
     assertThat(unchangedCount).isGreaterThan(10_000);

@@ -1,10 +1,13 @@
 package io.docfed.model.change;
 
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +15,13 @@ import org.jspecify.annotations.Nullable;
  * need not wait for. Immutable.
  */
 public final class RecentChanges {
-  public static final RecentChanges NONE = new RecentChanges(0, new IdRange[0], new long[0]);
+  public static final RecentChanges NONE =
+      new RecentChanges(0, new IdRange[0], new long[0], new IdList[0]);
 
   /** More than the commits of one follower's poll, half a second, at the highest commit rate. */
   private static final int CAPACITY = 2048;
+
+  private static final int MAX_ENUMERATED_COUNT = 1024;
 
   private final long lastNumber;
 
@@ -25,7 +31,12 @@ public final class RecentChanges {
   /** Two inclusive numeric bounds for each range, so that a scan follows no references. */
   private final long[] bounds;
 
-  private RecentChanges(long lastNumber, IdRange[] changedIds, long[] bounds) {
+  /** The exact ids of those commits that have several, where they are known. */
+  private final @Nullable IdList[] idLists;
+
+  private RecentChanges(
+      long lastNumber, IdRange[] changedIds, long[] bounds, @Nullable IdList[] idLists) {
+    this.idLists = idLists;
     this.lastNumber = lastNumber;
     this.changedIds = changedIds;
     this.bounds = bounds;
@@ -33,6 +44,12 @@ public final class RecentChanges {
 
   /** Returns the changes up to {@code newLastNumber}, whose last commits changed {@code added}. */
   public RecentChanges append(long newLastNumber, List<IdRange> added) {
+    return append(newLastNumber, added, Map.of());
+  }
+
+  /** Also takes the exact ids of some of those commits, by their numbers. */
+  public RecentChanges append(
+      long newLastNumber, List<IdRange> added, Map<Long, IdList> idsByCommit) {
     int addedCount = Math.min(added.size(), CAPACITY);
     int retainedCount =
         newLastNumber - added.size() == lastNumber
@@ -42,14 +59,16 @@ public final class RecentChanges {
     int end = changedIds.length + addedCount;
     IdRange[] newIds = Arrays.copyOfRange(changedIds, start, end);
     long[] newBounds = Arrays.copyOfRange(bounds, 2 * start, 2 * end);
+    @Nullable IdList[] newLists = Arrays.copyOfRange(idLists, start, end);
     int index = retainedCount;
     for (IdRange range : added.subList(added.size() - addedCount, added.size())) {
       newIds[index] = range;
+      newLists[index] = idsByCommit.get(newLastNumber - (newIds.length - 1 - index));
       newBounds[2 * index] = getMinId(range);
       newBounds[2 * index + 1] = getMaxId(range);
       index++;
     }
-    return new RecentChanges(newLastNumber, newIds, newBounds);
+    return new RecentChanges(newLastNumber, newIds, newBounds, newLists);
   }
 
   public long getLastNumber() {
@@ -57,17 +76,29 @@ public final class RecentChanges {
   }
 
   /**
-   * Returns null unless the commit is known to change exactly one document. A commit with empty
-   * bounds can change what reads return too, as a first adoption or a raised version floor does.
+   * Returns a superset of the ids that the commit changed, or null if that is unknown or large. A
+   * commit with empty bounds can change what any read returns, as a first adoption does.
    */
-  public @Nullable DocumentId findOnlyChangedId(long number) {
+  public @Nullable IdList findChangedIds(long number) {
     long age = lastNumber - number;
     if (age < 0 || age >= changedIds.length) {
       return null;
     }
-    IdRange range = changedIds[changedIds.length - 1 - (int) age];
+    int index = changedIds.length - 1 - (int) age;
+    return idLists[index] != null ? idLists[index] : enumerateIds(changedIds[index]);
+  }
+
+  private static @Nullable IdList enumerateIds(IdRange range) {
     DocumentId first = range.start();
-    return first != null && Objects.equals(first.getSuccessor(), range.end()) ? first : null;
+    if (first instanceof DocumentId.Numeric(long start)
+        && range.end() instanceof DocumentId.Numeric(long end)
+        && start < end
+        && end - start <= MAX_ENUMERATED_COUNT) {
+      return IdList.wrap(LongStream.range(start, end).toArray(), 0, (int) (end - start));
+    }
+    return first != null && Objects.equals(first.getSuccessor(), range.end())
+        ? IdList.of(first)
+        : null;
   }
 
   /** As {@link Snapshot#getLastCommit(IdRange)}, but stops the search at {@code minNumber}. */

@@ -9,10 +9,13 @@ import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.Polling;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,6 +42,52 @@ class LiveCaptureTest {
   @AfterEach
   void assertMirrorsEqualDatabases() throws Exception {
     cluster.assertMirrorsEqualDatabases();
+  }
+
+  @Test
+  void cachedDocumentsShowEachTransactionAndOutlastThoseOfOthers() throws Exception {
+    cluster.execute(
+        "south",
+        "INSERT INTO orders (order_id, total) VALUES (700001, 0), (700002, 0), (790000, 0)");
+    cluster.queryCurrent("SELECT count(*) FROM orders").requireSuccess();
+    AtomicLong lastTotal = new AtomicLong();
+    String sql =
+        "SELECT * FROM orders WHERE order_id IN (700001, 700002, 790000) ORDER BY order_id";
+    String lookupSql = "SELECT * FROM orders WHERE order_id = ";
+    for (int index = 0; index < 250; index++) {
+      cluster.getClient().sendQuery(lookupSql + 700002).requireSuccess();
+    }
+    Polling.waitUntil(
+        "a document outlasts a transaction of two others",
+        () -> {
+          cluster.getClient().sendQuery(sql).requireSuccess();
+          long total = lastTotal.incrementAndGet();
+          cluster.execute(
+              "south",
+              "UPDATE orders SET total = %d WHERE order_id IN (700001, 790000)".formatted(total));
+          long hitCount = readCacheHitCount();
+          cluster.queryCurrent("SELECT count(*) FROM orders").requireSuccess();
+          // An entry answers only shortly after a fetch, which this lookup makes.
+          cluster.getClient().sendQuery(lookupSql + 700003).requireSuccess();
+
+          JsonNode rows = cluster.getClient().sendQuery(sql).requireSuccess().get("rows");
+
+          assertThat(rows.valueStream().map(row -> row.get("total").asLong()))
+              .containsExactly(total, 0L, total);
+          return readCacheHitCount() > hitCount;
+        });
+    cluster.execute("south", "DELETE FROM orders WHERE order_id IN (700001, 700002, 790000)");
+  }
+
+  private static long readCacheHitCount() throws IOException, InterruptedException {
+    ApiClient client = cluster.getClient();
+    try (InputStream body = client.openStream(client.createRequest("/v1/metrics").build()).body()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("docfed_document_cache_hits_total"))
+          .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
+          .sum();
+    }
   }
 
   @Test
