@@ -1,6 +1,6 @@
 # 3 billion dossiers with materialized views
 
-[docs/scaling.md](../docs/scaling.md) has the final figures. This entry has what led to them. The [earlier run](scaling-with-cached-views.md) at this size had a p99 of 360 ms and 97 calls a search.
+This entry has the first run at this size with materialized views, and what led to it. [A later run](where-time-goes.md) measured where the time goes. The [earlier run](scaling-with-cached-views.md) at this size had a p99 of 360 ms and 97 calls a search.
 All machines are virtual and share their hosts, and each figure is from one run.
 
 ## Views that fit
@@ -73,6 +73,38 @@ Choosing mediators did not last: in the long run the hosts withheld up to 0.74 c
 - **`top_value`** is 4% of the searches and 3.5 MB, and its median was 46 to 54 ms. One thread transcodes and compresses a response, and compression is a third of a mediator's samples. No p99 under 50 ms is possible until several threads share a large page.
 - **Without views,** the example query is slowest for carriers of rank 32 to 128 (0.6 to 2 s). Their 50 matches are spread over all ids, and the lab lists its 10.7 million failures in rounds of 131,072, one after another. Listing several id ranges at once is the next step.
 - **At 4,000/s** the drivers' own send delay had a p99 of 129 ms, and their p99 ranged from 133 to 511 ms, so that run may have measured the drivers.
+
+### Its figures
+
+The cluster has 200 machines, without TLS. Only the tariff's newest range and the views have two replicas. The load took 16 minutes and the views 10 more, apart from [two full disks and a lost machine](#the-load). CPU is that of docfed's processes for each search, amendments and large fetches included.
+
+| role | machines × cores | data, GiB | CPU ms |
+|---|--:|--:|--:|
+| tariff, in ranges of 4 or 5 shards | 92 × 2 or 3 | 1,770 | 4.4 |
+| 30 ports | 24 × 4 | 398 | 0.4 |
+| treasury and lab | 11 × 3 | 191 | 0.3 |
+| commit log | 3 × 3 | | 0.5 |
+| view nodes | 60 × 6 | 2 × 572 | 8.5 |
+| mediators | 10 × 6 | 2.5 each | 6.9 |
+
+The main run sent 1,500 searches/s over 4,000 connections for 10 minutes, with 150 amendments and one 82 MB fetch a second. It used the six mediators whose hosts had been quietest. **None of its 901,333 searches missed or was wrong.** 1,400 probes for missing rows and 140 comparisons with the sources covered every class.
+
+| measure | target | measured |
+|---|--:|--:|
+| searches, p50 | | 28 ms |
+| searches, p99 | 50 ms | 92 ms, missed |
+| the slowest class, `top_value`, p99 | 200 ms | 136 ms |
+| amendments, p99 | 50 ms | 72 ms, missed |
+| calls for each search | 15 | 9.3 |
+| CPU for each search | 15 ms | 20.9 ms, missed |
+| p99 without compression, for 60 s | | 207 ms |
+| highest rate at p99 <= 200 ms, held for 60 s | 5,000/s | 3,000/s at 136 ms, missed; 4,000/s had 294 ms and no miss |
+| the example query without views, idle, median over 39 carriers | 200 ms | 193 ms; 308 ms the first time; at most 2.7 s |
+| a view machine and a machine of the newest range are destroyed | no failed search, worst second 500 ms | none failed, 299 ms |
+
+No machine was more than about half busy in the main run, so the limit is latency. Beside the hosts, the cause is `top_value`: one thread writes and compresses its 3.5 MB, which takes its median to 54 ms.
+
+Two later changes have not run at this size: the views' present indexes, and a fix for needless scans on view nodes. [The journal](#the-run) describes both.
 
 ## Afterwards, at 300 million with two replicas and TLS
 
