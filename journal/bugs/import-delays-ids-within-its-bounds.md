@@ -15,3 +15,5 @@ It is what remained of [the pause of all amendments](import-pauses-postgresql-am
 **Measured** with an import of 80,000 documents of 20 items, on four cores of a busy machine, alternately. The slowest amendment took 5.3, 4.2 and 5.0 s before, and 0.2, 0.1 and 0.1 s after. The slowest lookup took the same before, and 0.1, 0.1 and 0.2 s after.
 
 **Open.** A search that could return an imported document still waits, because it would have to read the staged tables too. So does any amendment that involves a trigger or a constraint value, and on MongoDB any amendment: a dry run of a constraint needs the state after the import. Releasing those on the strength of reservations alone was rejected, since a wrongly accepted change stops the shard.
+
+Two designs for searches were worked through, and not built. A union with the staged tables would scan them for each search, since they have no index, and so slow the attachment under load. Attaching at one commit and publishing at a later one would remove the wait, but snapshots, views and id checks all take an import's commit number for its visibility.

@@ -38,3 +38,11 @@
 **Measured** on a running cluster, with a sum over all documents every 20 ms for 25 s: 722 right answers, none wrong, and 26 refusals. The node repeats the write every 10 s, and answers nothing while it reopens its store. Before, the sum got 503 throughout.
 
 **Open.** Amendments of the shard are refused, and a node that restarts answers nothing, because its store has not passed the checks of readiness.
+
+## Amendments too
+
+**Fix.** With a backlog, a prepare takes the path that it takes during a large commit: it is tried after the waiting changes of its own document, and accepted if it depends on no other.
+
+**Test.** `LateConstraintTest`. The script showed the refusal before.
+
+**Open.** The backlog is in memory, so amendments stop after about 2,000 commits, and at a restart. The script now shows the restart. Writing the later commits around the refused one would remove both limits, but a database's position would then no longer say what it holds, on which backups, copies and `recover` rely.

@@ -1,5 +1,7 @@
 """A shard must accept amendments if its owner adds a constraint before the node has applied a commit.
 
+It does so until its node restarts, or about 2,000 commits wait. This script restarts the node.
+
 With --control, the committed value satisfies the constraint.
 """
 
@@ -43,6 +45,8 @@ def test_late_constraint(cluster):
         finally:
             postgres.execute("INSERT INTO commit_signals DEFAULT VALUES")
         transaction.result()
+    cluster.kill_nodes("shop")
+    cluster.start_nodes("shop", timeout_seconds=15)
     cluster.wait_for_answer("SELECT sum(total) FROM orders", 15)
     status, body = cluster.send_amendment(2, set={"total": 6})
     return status != 200, describe_response(status, body)

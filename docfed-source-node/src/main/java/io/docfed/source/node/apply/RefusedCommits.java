@@ -17,9 +17,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a node answer reads while its database refuses a commit, such as after a new constraint. A
- * failed write closes the store, so the node repeats it only when a dry run passes. Used by one
- * thread.
+ * Lets a node answer reads, and accept independent amendments, while its database refuses a commit,
+ * such as after a new constraint. A failed write closes the store, so the node repeats it only when
+ * a dry run passes. Used by one thread.
  */
 final class RefusedCommits {
   /** A write can pass where its dry run fails, by overriding a constraint or waiting for a lock. */
@@ -92,6 +92,7 @@ final class RefusedCommits {
     // A node that is not ready lets no read wait for the rows to load.
     known.commits().requestSmallChanges();
     state.setBacklog(backlog);
+    state.signalPendingCommits();
     return "it cannot apply commit %d: %s".formatted(commit.getNumber(), refusal);
   }
 
@@ -116,7 +117,8 @@ final class RefusedCommits {
 
   private void discardBacklog() {
     if (backlog != null) {
-      state.setBacklog(null);
+      // A batch of prepares relies on the store not changing under it.
+      state.largeCommitGate.runBatch(() -> state.setBacklog(null));
       backlog.commits().close();
       backlog = null;
     }

@@ -179,6 +179,18 @@ public final class NodeState {
     }
   }
 
+  /** Returns whether the store refuses a commit, and the node holds the later ones in memory. */
+  public boolean hasBacklog() {
+    return backlog != null && !isStopped();
+  }
+
+  /** Throws unless the node may accept a small amendment, which it also does with a backlog. */
+  public void checkPreparable() {
+    if (!hasBacklog()) {
+      checkReady();
+    }
+  }
+
   public void checkReady() {
     StateAndReason observed = current;
     if (observed.state() != State.READY) {
@@ -214,9 +226,9 @@ public final class NodeState {
     return new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "node " + describe(getCurrent()));
   }
 
-  /** Like {@link #checkReady}, and also throws while the disk is stalled. */
+  /** Like {@link #checkPreparable}, and also throws while the disk is stalled. */
   public void checkWritable() {
-    checkReady();
+    checkPreparable();
     if (progress == Progress.STALLED) {
       throw createProgressError();
     }
@@ -266,10 +278,10 @@ public final class NodeState {
             onFailure));
   }
 
-  /** Returns the pending commits if a large one is being applied, and they reach lastCommit. */
+  /** Returns the pending commits if they reach lastCommit, behind a large or a refused one. */
   public @Nullable PendingCommits findCommitsDuringLarge(long lastCommit) {
     long largeCommit = largeCommitGate.getCommitNumber();
-    PendingCommits pending = largeCommit == 0 ? null : findPendingCommits();
+    PendingCommits pending = largeCommit == 0 && !hasBacklog() ? null : findPendingCommits();
     return pending != null && pending.reachesCommit(Math.max(largeCommit, lastCommit))
         ? pending
         : null;

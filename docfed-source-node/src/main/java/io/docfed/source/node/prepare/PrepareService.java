@@ -27,6 +27,7 @@ import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.ChangeDependence;
+import io.docfed.source.store.ConcurrentDryRunStore;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.wire.WriteAcknowledgement;
 import java.time.Duration;
@@ -91,7 +92,8 @@ public final class PrepareService implements Runnable, AutoCloseable {
 
   /** Runs on the event loop. */
   public void submit(ServerCall call) {
-    enqueueAfterCommit(call, checkAmendable(call));
+    state.checkPreparable();
+    enqueueAfterCommit(call, readLastCommit(call));
   }
 
   private void enqueueAfterCommit(ServerCall call, long number) {
@@ -186,18 +188,19 @@ public final class PrepareService implements Runnable, AutoCloseable {
 
   /** A node that lags must not acknowledge, as its disk may be an old one. */
   private void runWhenCurrent(ServerCall call, Runnable action) {
-    state.runAfterCommit(checkAmendable(call), call.getDeadline(), action, call::fail);
+    state.checkReady();
+    state.runAfterCommit(readLastCommit(call), call.getDeadline(), action, call::fail);
   }
 
   /** Returns the shard's last commit in the call's snapshot. */
-  private long checkAmendable(ServerCall call) {
-    state.checkReady();
+  private static long readLastCommit(ServerCall call) {
     ByteReader input = new ByteReader(call.getPayload());
     input.readVarLong();
     return input.readVarLong();
   }
 
   private void enqueueUploaded(Request request) {
+    state.checkReady();
     state.checkWritable();
     writingCalls.add(request.call());
     uploadExecutor.execute(
@@ -267,7 +270,6 @@ public final class PrepareService implements Runnable, AutoCloseable {
         }
         batch.add(first);
         queue.drainTo(batch, MAX_BATCH_SIZE);
-        state.checkReady();
         storage.checkFreeSpace();
         state.largeCommitGate.runBatch(() -> storage.run(data -> saveBatch(data, batch)));
       } catch (InterruptedException e) {
@@ -289,6 +291,10 @@ public final class PrepareService implements Runnable, AutoCloseable {
   }
 
   private void saveBatch(ShardData data, List<Request> batch) {
+    boolean hasBacklog = state.hasBacklog() && data.store instanceof ConcurrentDryRunStore;
+    if (!hasBacklog) {
+      state.checkReady();
+    }
     List<Intents.Intent> intents = new ArrayList<>();
     Map<String, byte[]> puts = new HashMap<>();
     Map<ServerCall, WriteAcknowledgement> accepted = new LinkedHashMap<>();
@@ -304,7 +310,8 @@ public final class PrepareService implements Runnable, AutoCloseable {
             long lastCommit = input.readVarLong();
             Map<DocumentId, List<DocumentChange>> changesById =
                 Multimaps.asMap(Multimaps.index(readChanges(input), DocumentChange::id));
-            boolean isAhead = largeCommit != 0 || state.getAppliedCommit() < lastCommit;
+            boolean isAhead =
+                hasBacklog || largeCommit != 0 || state.getAppliedCommit() < lastCommit;
             if (isAhead && !tryAheadOfStore(data, call, lastCommit, changesById)) {
               return;
             }
@@ -347,7 +354,12 @@ public final class PrepareService implements Runnable, AutoCloseable {
       ServerCall call,
       long lastCommit,
       Map<DocumentId, List<DocumentChange>> changesById) {
-    long awaitedCommit = Math.max(lastCommit, state.largeCommitGate.getCommitNumber());
+    long awaitedCommit =
+        Math.max(
+            lastCommit,
+            state.hasBacklog()
+                ? state.getAppliedCommit() + 1
+                : state.largeCommitGate.getCommitNumber());
     PendingCommits pending = state.findCommitsDuringLarge(lastCommit);
     if (pending == null) {
       enqueueAfterCommit(call, awaitedCommit);

@@ -34,7 +34,7 @@ public final class RuleMonitor implements Runnable, AutoCloseable {
   public void run() {
     while (!lifetime.isCancelled()) {
       try {
-        if (state.isReady()) {
+        if (state.isReady() || state.hasBacklog()) {
           storage.run(data -> data.intents.fenceIfRulesChanged(this::commitFence));
         }
       } catch (RuntimeException e) {
