@@ -88,7 +88,7 @@ In a rolling restart, wait until each node is ready.
 | A directory is old or empty | The node catches up from the leader's log or a copy of its archive. | Nothing. |
 | All three directories are lost | Sources and running mediators refuse the new log. | Restore a backup. |
 
-Members are identified by name, so their addresses can change. Their names and number cannot.
+Members are identified by name, so their addresses can change. Later entries let [the members change](log-membership.md), [shorten the failover](log-failover.md) and [trim the archive](log-retention.md).
 
 ### Simulation
 

@@ -33,6 +33,10 @@ For R4, the first plan accepted any position below the limit. But a managed shar
 
 A history with a row filter restores earlier headers by undoing later commits. With an owner's change missing, it would show an amendment from a time when the user could not see the document. Below the document's last expired version, it now assumes nothing about the header.
 
+## Measurement
+
+The state machine alone on RocksDB: 600,000 captures of three random 1 KB documents, with 94 MB retained. While 1.7 GB were written, the archive stayed between 130 and 350 MB, with only RocksDB's own compactions. A capture took 0.1 ms to apply. One deletion step took 5 to 7 ms at the median and about 40 ms at p99, on a machine with a load average above 100, and covered about 100 captures.
+
 ## What is not bounded
 
 A mirror with one replica and no backup holds everything back, because the log is its second copy. Loading it again from its owner would remove that need, but capture can only compare a mirror that exists.

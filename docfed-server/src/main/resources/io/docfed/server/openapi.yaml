@@ -560,6 +560,7 @@ components:
       type: object
       required: [amendments, next_before]
       properties:
+        owner_changes_expired_through: {type: integer, description: The last version by a live source's owner that has expired from this history.}
         amendments:
           type: array
           items:

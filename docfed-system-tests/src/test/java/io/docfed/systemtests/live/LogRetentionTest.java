@@ -14,6 +14,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Topology;
 import io.docfed.source.retention.LastBackup;
 import io.docfed.source.retention.LogRetention;
+import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.Polling;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LogRetentionTest {
+  private static final String HISTORY_PATH = "/v1/documents/orders/1001/history";
   private static final String CLOCK_SPEED_PROPERTY = "docfed.log.clockSpeed";
 
   @Test
@@ -39,7 +41,11 @@ class LogRetentionTest {
       Deadline deadline = Deadline.createUnlimited();
       JsonNode note =
           Json.parse("{\"upsert\": {\"notes\": [{\"number\": 1, \"text\": \"call\"}]}}");
-      cluster.getClient().sendAmendment("orders", 1, note).requireSuccess();
+      ApiClient analyst = cluster.getClient().createAnalyst("ann", "total < 100");
+      cluster.execute("south", "UPDATE orders SET total = 500 WHERE order_id = 1001");
+      cluster.assertMirrorsEqualDatabases();
+      cluster.getClient().sendAmendment("orders", 1001, note).requireSuccess();
+      cluster.execute("south", "UPDATE orders SET total = 5 WHERE order_id = 1001");
       cluster.execute("stock", "UPDATE lines SET quantity = quantity + 1");
       cluster.assertMirrorsEqualDatabases();
       waitUntilObstacle(retention, "has one replica and no backup");
@@ -51,14 +57,16 @@ class LogRetentionTest {
               backupSnapshot,
               Set.copyOf(Lists.transform(config.federation().getShards(), Shard::getName)))
           .writeTo(log, deadline);
-      cluster.execute("south", "UPDATE orders SET total = 7");
+      cluster.execute("south", "UPDATE orders SET total = 7 WHERE order_id = 1002");
       waitUntilObstacle(retention, "the last backup is at snapshot " + backupSnapshot);
       retention.expireChanges(deadline);
       assertThat(retention.createPlan(deadline).expiredNumber()).isEqualTo(backupSnapshot);
-      JsonNode history =
-          cluster.getClient().sendGet("/v1/documents/orders/1/history").requireSuccess();
+      JsonNode history = cluster.getClient().sendGet(HISTORY_PATH).requireSuccess();
       assertThat(history.path("amendments").findValuesAsText("user")).containsExactly("admin");
       assertThat(history.path("owner_changes_expired_through").asLong()).isPositive();
+      assertThat(analyst.sendGet(HISTORY_PATH).requireSuccess().path("amendments"))
+          .as("the amendments from a time when the row filter hid the order")
+          .isEmpty();
 
       List<Topology.Node> replicas = config.getTopology().getReplicas("north", 0);
       cluster.federation().eraseNode(replicas.getFirst().name());
