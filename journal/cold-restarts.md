@@ -75,7 +75,7 @@ Both builds with the warm driver: 300,000 dossiers, 42 nodes on 20 shared cores,
 
 ## View nodes
 
-Their slow start seldom began: the mediators drop a dead view node from their lists before a call to it fails. It now begins when a node reports that it has been ready for under 5 s, unless all its replicas have. A view node also ran up to 1,024 calls at once, among which its compiler threads got almost no CPU. It now runs three light calls for each core, and queues the others. Neither change was measured, and a shard's only replica still starts cold.
+Their slow start seldom began: the mediators drop a dead view node from their lists before a call to it fails. It now begins when a node reports that it has been ready for under 5 s, unless all its replicas have. A view node also ran up to 1,024 calls at once, among which its compiler threads got almost no CPU. For its first 30 s it now runs three light calls for each core, and queues the others. A permanent limit would let a dozen long scans delay every light call. Neither change was measured, and a shard's only replica still starts cold.
 
 ## What is left
 

@@ -33,6 +33,8 @@ Another import's commit is a conflict only if its list has one of this import's 
 
 **The p99 misses its aim of twice the usual value.** Each import costs each of 33 sources about 15 ms of CPU for a segment, its merge and their syncs, all at the same moment, which 4 cores take over 100 ms to run. The views' part is 45 ms on one node. That burst is a ninth of a second of 4 cores, so 32 should absorb it, but that was not measured. The million took 253 s there, and committed after the searches had ended.
 
+Two later runs at 100 searches/s, on three view nodes, included the commit. An import of 100,000 caused no miss, and its worst second, a p99 of 741 ms, was when all sources built their segments. An import of 150,000 into 300,000 also moved the layout. Its dozen builds and as many copies overloaded the 4 cores, at a load average above 100: 164 of 7,051 searches missed, within 3 s of the commit.
+
 **Failed:** a limit of eight times the view's size on a staged import. 35% of new dossiers are unpaid, against 6% of all, so that view refused the million, and built its range in 9 s. Only a node without any document now refuses a large import.
 
 ## Large captures
@@ -48,5 +50,7 @@ Not built: serving the old definition of an edited view while the new one is bui
 ## A new layout
 
 A slice that leaves its shard is *retired*: it is followed and served, until its new shard reports the ids. The mediators route by the ranges that nodes report, and the new shard copies the files. A node whose disk is nearly full discards retired slices, because two could otherwise wait for each other.
+
+Going from two view nodes to three at 150 searches/s took 9 s and caused no miss. The switch of the definition made one second's p99 1.3 s (one run).
 
 Still uncovered until built: the ids of a removed view node, views that move from the mediators to the first view nodes, a rebaseline's range, and a capture above the budget.

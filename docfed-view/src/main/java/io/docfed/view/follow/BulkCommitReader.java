@@ -2,12 +2,15 @@ package io.docfed.view.follow;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.ImportedIds;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
@@ -15,6 +18,7 @@ import io.docfed.view.build.BuildSettings;
 import io.docfed.view.storage.IdRanges;
 import io.docfed.view.storage.Slice;
 import io.docfed.view.storage.SliceImports;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +34,10 @@ final class BulkCommitReader {
   /** A capture's rows get this part of the budget of one document's. */
   private static final int CAPTURE_ROW_DIVISOR = 4;
 
+  /** A list that a log which serves commits cannot supply must not stop the follower for ever. */
+  private static final int MAX_LIST_FAILURE_COUNT = 5;
+
+  private final Multiset<String> listFailuresByImport = ConcurrentHashMultiset.create();
   private final CommitLog log;
   private final DocumentUpdates documentUpdates;
   private final BuildSettings settings;
@@ -73,8 +81,8 @@ final class BulkCommitReader {
         Maps.toMap(writers, writer -> new UnstagedIds(writer.getSlice(), imported));
     boolean knowsIds =
         unstaged.values().stream().allMatch(own -> own.ranges.isEmpty())
-            || ImportedIds.tryReadIds(
-                log, imported, deadline, ids -> unstaged.values().forEach(own -> own.addIds(ids)));
+            || tryReadIds(imported, deadline, unstaged.values());
+
     Map<SliceWriter, SliceUpdate> updates = new HashMap<>();
     unstaged.forEach(
         (writer, own) -> {
@@ -90,6 +98,18 @@ final class BulkCommitReader {
           }
         });
     return updates;
+  }
+
+  private boolean tryReadIds(
+      Commit.Import imported, Deadline deadline, Collection<UnstagedIds> receivers) {
+    try {
+      return listFailuresByImport.count(imported.importId()) < MAX_LIST_FAILURE_COUNT
+          && ImportedIds.tryReadIds(
+              log, imported, deadline, ids -> receivers.forEach(own -> own.addIds(ids)));
+    } catch (DocfedException e) {
+      listFailuresByImport.add(imported.importId());
+      throw e;
+    }
   }
 
   /** Applies the captured changes like those of a small capture, so no source is read for most. */

@@ -1,5 +1,6 @@
 package io.docfed.view.query;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
@@ -12,6 +13,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
 import io.docfed.view.ViewReader;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,6 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +38,16 @@ public final class ViewQueryService implements AutoCloseable {
   private static final int MAX_FETCH_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FETCH, 1, MAX_CALL_COUNT);
 
+  private static final Duration COLD_TIME = Duration.ofSeconds(30);
+
+  /** Starts with the process's first light call. */
+  private static final Supplier<Deadline> COLD_EXPIRY =
+      Suppliers.memoize(() -> Deadline.after(COLD_TIME));
+
   /**
-   * More runnable threads would only starve the JIT compiler of a cold node. Several for each core
-   * keep the disk busy.
+   * More runnable threads would starve the JIT compiler of a cold node. Several for each core keep
+   * the disk busy. A warm node has no such limit, because a call may run for long in its first
+   * slice.
    */
   private final Semaphore lightPermits =
       new Semaphore(Math.max(8, 3 * Runtime.getRuntime().availableProcessors()), true);
@@ -109,9 +119,9 @@ public final class ViewQueryService implements AutoCloseable {
   }
 
   /**
-   * A light call holds one permit throughout. A heavy call queues for one before each slice, so
-   * that heavy calls are interleaved. A fetch first takes a permit that bounds its memory, and
-   * holds that until it has responded.
+   * On a cold node, a light call holds one permit throughout. A heavy call queues for one before
+   * each slice, so that heavy calls are interleaved. A fetch first takes a permit that bounds its
+   * memory, and holds that until it has responded.
    */
   private final class Throttle implements Runnable, AutoCloseable {
     private final boolean bulk;
@@ -133,7 +143,7 @@ public final class ViewQueryService implements AutoCloseable {
           acquirePermit(fetchPermits);
         }
         firstSliceNanos = System.nanoTime();
-        if (!bulk) {
+        if (!bulk && !COLD_EXPIRY.get().isExpired()) {
           acquirePermit(lightPermits);
           heldPermits = lightPermits;
           firstSliceNanos = System.nanoTime();

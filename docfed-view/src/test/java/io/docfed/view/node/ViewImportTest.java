@@ -12,6 +12,8 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.ImportedIds;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -22,6 +24,7 @@ import io.docfed.view.build.ViewEnvironment;
 import io.docfed.view.load.ViewUpload;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +102,23 @@ class ViewImportTest extends ViewFixture {
   }
 
   @Test
+  void importWhoseListIsUnreadableIsBuilt() throws IOException {
+    ViewHost host =
+        startHostWithLog(
+            (method, arguments) -> {
+              if (method.getName().equals("readImportChunk")) {
+                throw new DocfedException(
+                    ErrorCode.COMMIT_LOG_UNAVAILABLE, "the chunk is not in the archive");
+              }
+              return method.invoke(sources.log, arguments);
+            });
+
+    importListed(createOrders(LongStream.of(1, 599)), null, IdRange.ALL);
+
+    waitUntilComplete(host);
+  }
+
+  @Test
   void restartAndDiscardDeleteStagedFiles() throws IOException {
     ViewHost host = startCompleteHost();
     int segmentCount = listFiles("views", ".segment").size();
@@ -159,32 +179,19 @@ class ViewImportTest extends ViewFixture {
 
   @Test
   void bulkCaptureIsAppliedWithoutABuild() throws IOException {
-    CommitLog log =
-        Reflection.newProxy(
-            CommitLog.class,
-            (_, method, arguments) -> {
-              try {
-                Object result = method.invoke(sources.log, arguments);
-                return result instanceof CommitPage page
-                    ? new CommitPage(
-                        Lists.transform(page.commits(), ViewImportTest::toBulkCapture),
-                        page.position(),
-                        page.horizon(),
-                        page.headNumber())
-                    : result;
-              } catch (InvocationTargetException e) {
-                throw e.getTargetException();
-              }
-            });
     ViewHost host =
-        register(
-            new ViewHost(
-                new ViewEnvironment(sources.federation, sources, log),
-                new ViewHost.Assignment(
-                    sources.federation.getMaterializedViews(), 0, 1, Replicas.NONE),
-                directory.resolve("views"),
-                SETTINGS));
-    waitUntilComplete(host);
+        startHostWithLog(
+            (method, arguments) -> {
+              Object result = method.invoke(sources.log, arguments);
+              return result instanceof CommitPage page
+                  ? new CommitPage(
+                      Lists.transform(page.commits(), ViewImportTest::toBulkCapture),
+                      page.position(),
+                      page.horizon(),
+                      page.headNumber())
+                  : result;
+            });
+
     sources.isRefused = _ -> true;
     Map<DocumentId, Optional<Document>> documents = new HashMap<>();
     createOrders(LongStream.range(0, 100).map(index -> index * 5))
@@ -228,6 +235,34 @@ class ViewImportTest extends ViewFixture {
             IdRange.ALL,
             Iterables.concat(Lists.transform(commit.amendments(), Commit.Amendment::changes)))
         : commit;
+  }
+
+  private interface LogCall {
+    Object invoke(Method method, Object[] arguments) throws ReflectiveOperationException;
+  }
+
+  /** Returns a complete host whose calls to the commit log pass through {@code call}. */
+  private ViewHost startHostWithLog(LogCall call) throws IOException {
+    CommitLog log =
+        Reflection.newProxy(
+            CommitLog.class,
+            (_, method, arguments) -> {
+              try {
+                return call.invoke(method, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+              }
+            });
+    ViewHost host =
+        register(
+            new ViewHost(
+                new ViewEnvironment(sources.federation, sources, log),
+                new ViewHost.Assignment(
+                    sources.federation.getMaterializedViews(), 0, 1, Replicas.NONE),
+                directory.resolve("views"),
+                SETTINGS));
+    waitUntilComplete(host);
+    return host;
   }
 
   private ViewHost startCompleteHost() throws IOException {
