@@ -24,3 +24,20 @@ The negative levels were expected to be much faster, and were not. Level 1 is us
 - **Between nodes**, a KB of a large fetch saves 11 µs of that tunnel and costs 3.7. Small responses and id lists gain nothing, so the threshold is 8 KiB, and a result that saves under an eighth is sent plain.
   Within one machine it is off. The option travels in a byte after the handshake's proof, which an older node ignores.
 - On one machine, compression to clients only costs: about 0.16 ms of the mediator for the mix's 80 KB a search. It was 38% of a mediator's Java samples with views, so the driver does not ask for it on loopback.
+
+## Large pages
+
+At 3 billion dossiers, one thread wrote and compressed the 3.5 MB of a `top_value` page. Writing takes about 0.7 µs a KB and compression 2, so three or four compressing threads keep up with one writer.
+
+| Option, for a page of 4.1 MB on four shared cores | ms | KB |
+|---|--:|--:|
+| one thread | 8.6 | 676 |
+| a minimum match of 5 or 7, hash tables of 2^12 or 2^16 entries | 7.8 to 8.8 | 676 to 691 |
+| level -1 | 8.2 | 837 |
+| **Zstandard's own workers, 3 of them, with jobs of 512 KiB and no overlap** | 5.2 | 676 |
+
+The workers compress while the handler writes the next chunks, and the body stays one frame. Only interactive queries get them, from their first full chunk on. Compression now also reads the response buffer directly, which saves a copy.
+
+- Not built: a frame for each chunk, on virtual threads. Some clients decode only the first frame.
+- Not built: writing the JSON on several threads. At 160 MB/s the link takes 4 ms for the page, and one writer 3.
+- Not built: sending rows before all fetches have arrived. A source that then failed would abort the connection instead of giving a 503.

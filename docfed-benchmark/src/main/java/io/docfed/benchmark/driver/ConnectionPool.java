@@ -33,7 +33,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -43,14 +45,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keep-alive connections on one event loop, each with at most one request. Connections are used
- * round-robin, a request waits when all are busy, and a lost connection is reopened. Confined to
- * its loop.
+ * round-robin, or the least busy mediator of the next few is chosen. A request waits when all are
+ * busy, and a lost connection is reopened. Confined to its loop.
  */
 final class ConnectionPool {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
   private static final int MAX_READ_BYTES = 256 << 10;
   private static final long RECONNECT_DELAY_MILLIS = 500;
 
+  private static final long MISS_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int BALANCED_CANDIDATE_COUNT = 3;
+
+  private final Map<URI, MediatorLoad> loadsByMediator = new HashMap<>();
+  private final int candidateCount;
   private final EventLoop loop;
   private final Bootstrap bootstrap;
   private final long timeoutNanos;
@@ -73,6 +80,7 @@ final class ConnectionPool {
                 new AdaptiveRecvByteBufAllocator(4096, 65_536, MAX_READ_BYTES));
     timeoutNanos = settings.timeout().toNanos();
     compression = settings.compression();
+    candidateCount = settings.balancesLoad() ? BALANCED_CANDIDATE_COUNT : 1;
   }
 
   /** Blocks until the connection is open. The one method that is called from outside the loop. */
@@ -89,12 +97,27 @@ final class ConnectionPool {
 
   void submitExchange(Exchange exchange) {
     unfinishedCount++;
-    Client client = idleClients.poll();
+    Client client = takeIdleClient();
     if (client == null) {
       waitingExchanges.add(exchange);
     } else {
       client.sendRequest(exchange);
     }
+  }
+
+  private @Nullable Client takeIdleClient() {
+    Client best = idleClients.poll();
+    for (int count = 1; best != null && count < candidateCount && !idleClients.isEmpty(); count++) {
+      Client skipped = idleClients.remove();
+      if (skipped.getLoad().getCost() < best.getLoad().getCost()) {
+        Client previous = best;
+        best = skipped;
+        skipped = previous;
+      }
+      skipped.getLoad().recordSkip();
+      idleClients.add(skipped);
+    }
+    return best;
   }
 
   boolean hasUnfinishedExchanges() {
@@ -152,6 +175,10 @@ final class ConnectionPool {
       this.authorization = authorization;
     }
 
+    MediatorLoad getLoad() {
+      return loadsByMediator.computeIfAbsent(mediator, _ -> new MediatorLoad());
+    }
+
     ChannelFuture openChannel() {
       ChannelFuture connecting =
           bootstrap
@@ -185,6 +212,7 @@ final class ConnectionPool {
 
     void sendRequest(Exchange next) {
       exchange = next;
+      getLoad().recordStart();
       next.mediatorAddress = mediator.getAuthority();
       byte[] body = next.beginRequest();
       FullHttpRequest request =
@@ -241,6 +269,12 @@ final class ConnectionPool {
       Exchange finished = Objects.requireNonNull(exchange);
       exchange = null;
       unfinishedCount--;
+      // A mediator that fails quickly must not attract requests.
+      getLoad()
+          .recordEnd(
+              completion.outcome() == Outcome.OK
+                  ? completionTime - sentTime
+                  : Math.max(completionTime - sentTime, MISS_PENALTY_NANOS));
       finished.recordCompletion(sentTime, completionTime, completion);
     }
 

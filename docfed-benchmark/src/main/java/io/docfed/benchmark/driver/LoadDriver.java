@@ -88,6 +88,7 @@ public final class LoadDriver {
             real.searchParameters(),
             real.useViews(),
             real.compression(),
+            real.balancesLoad(),
             Duration.ofSeconds(1),
             real.trafficSeed(),
             new LoadSettings.HugeFetches(0, 0, 0, 1),

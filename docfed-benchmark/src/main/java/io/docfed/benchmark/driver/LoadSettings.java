@@ -25,6 +25,7 @@ public record LoadSettings(
     SearchParameters searchParameters,
     boolean useViews,
     Compression compression,
+    boolean balancesLoad,
     Duration timeout,
     long trafficSeed,
     HugeFetches hugeFetches,

@@ -221,6 +221,7 @@ class LoadDriverTest {
             SearchParameters.STANDARD,
             true,
             Compression.ZSTD,
+            true,
             Duration.ofSeconds(3),
             1,
             new LoadSettings.HugeFetches(0, 0, 0, 1),

@@ -72,6 +72,13 @@ final class TrafficOptions {
   private @Nullable Compression compression;
 
   @Option(
+      names = "--least-busy",
+      description =
+          "Send each request to the mediator with the fewest outstanding requests and the lowest"
+              + " recent latency among three, as a load balancer does. Default: round-robin.")
+  private boolean balancesLoad;
+
+  @Option(
       names = "--connections",
       paramLabel = "N",
       description = "For searches; amendments get a tenth more. Default: ${DEFAULT-VALUE}.")
@@ -176,6 +183,7 @@ final class TrafficOptions {
         new SearchParameters(uniform, matchFactor),
         !noViews,
         compression != null ? compression : Compression.chooseDefault(target.mediators()),
+        balancesLoad,
         Duration.ofSeconds(timeoutSeconds),
         trafficSeed,
         new LoadSettings.HugeFetches(

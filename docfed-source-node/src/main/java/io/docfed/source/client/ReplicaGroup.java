@@ -22,6 +22,9 @@ public class ReplicaGroup {
   private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int HEDGE_DELAY_FACTOR = 5;
 
+  /** One call in this many outlasts the tail latency, which is within the hedge budget. */
+  private static final int CALLS_PER_TAIL_CALL = 25;
+
   private static final long MIN_INACTIVITY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Its thread starts with the first call that may be hedged. */
@@ -34,7 +37,11 @@ public class ReplicaGroup {
   final HedgeBudget stallBudget = new HedgeBudget();
 
   final HedgeBudget slowCallBudget = new HedgeBudget();
-  private final int firstIndex;
+
+  /** Breaks ties. It moves to the winner of each hedged call, and so away from a slow machine. */
+  private volatile int firstIndex;
+
+  private volatile long tailLatencyNanos = MIN_HEDGE_DELAY_NANOS;
   private volatile long medianLatencyNanos = MIN_INACTIVITY_NANOS / 2;
   private volatile long meanLatencyNanos;
 
@@ -90,10 +97,11 @@ public class ReplicaGroup {
 
   /** Returns the index of the best replica whose bit is not in {@code triedMask}, or -1. */
   int chooseReplica(long triedMask) {
+    int startIndex = firstIndex;
     int bestIndex = -1;
     long bestRank = Long.MAX_VALUE;
     for (int i = 0; i < replicas.size(); i++) {
-      int index = (firstIndex + i) % replicas.size();
+      int index = (startIndex + i) % replicas.size();
       if ((triedMask & (1L << index)) == 0) {
         long rank = replicas.size() == 1 ? 0 : replicas.get(index).getRank();
         if (rank < bestRank) {
@@ -123,8 +131,23 @@ public class ReplicaGroup {
     return Math.max(MIN_INACTIVITY_NANOS, 2 * medianLatencyNanos);
   }
 
+  /** Records that the replica answered before another that had been called earlier. */
+  void recordHedgeWinner(Replica winner) {
+    firstIndex = Math.max(0, replicas.indexOf(winner));
+  }
+
+  /** Records a whole call's latency, from its first attempt. A lost update only costs a sample. */
+  void recordCallLatency(long latencyNanos) {
+    long tail = tailLatencyNanos;
+    long stepNanos = tail / 512 + 1;
+    tailLatencyNanos =
+        tail + (latencyNanos > tail ? (CALLS_PER_TAIL_CALL - 1) * stepNanos : -stepNanos);
+  }
+
+  /** The mean alone would rise with the very stalls that a hedge should hide. */
   long getHedgeDelayNanos() {
-    return Math.max(MIN_HEDGE_DELAY_NANOS, HEDGE_DELAY_FACTOR * meanLatencyNanos);
+    return Math.max(
+        MIN_HEDGE_DELAY_NANOS, Math.min(tailLatencyNanos, HEDGE_DELAY_FACTOR * meanLatencyNanos));
   }
 
   /** Records an answered interactive call. A lost update only costs a sample. */

@@ -25,6 +25,7 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
   private final ReplicaGroup group;
   private final Request request;
   private final List<Attempt> activeAttempts = new ArrayList<>(2);
+  private final long callStartNanos = System.nanoTime();
   private long triedMask;
   private @Nullable Timeout hedgeTimeout;
 
@@ -69,7 +70,7 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
 
   /**
    * A ping distinguishes a stalled machine from a long subquery within a few round trips. A replica
-   * that answers it gets several times the mean latency.
+   * that answers it gets the latency that few calls exceed.
    */
   private void checkProgress(Timer timer, Attempt attempt, boolean hasPinged) {
     if (isDone()) {
@@ -130,6 +131,7 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
       Attempt attempt = activeAttempts.getLast();
       attempt.end();
       if (respondingReplica != null && attempt.startNanos - respondingReplica.startNanos < 0) {
+        group.recordHedgeWinner(respondingReplica.replica);
         attempt.replica.startBackoff();
       }
       ClientCall call = attempt.call;
@@ -187,6 +189,7 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
       replica.recordResponse(latencyNanos, group.getMeanLatencyNanos());
       if (isReplicated()) {
         group.recordLatency(latencyNanos);
+        group.recordCallLatency(System.nanoTime() - callStartNanos);
       }
       if (!isDone()) {
         completeWithPayload(payload, latencyNanos);

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,6 +51,28 @@ class ReplicaGroupTest {
       } finally {
         resumed.countDown();
       }
+    }
+  }
+
+  @Test
+  void rareStallsDoNotDelayTheHedgeAndItsWinnerGetsTheNextCalls() throws IOException {
+    try (Transport transport = new Transport(CREDENTIALS, 1)) {
+      ReplicaGroup group =
+          new ReplicaGroup(
+              List.of(
+                  transport.connect(listen(transport, "first")),
+                  transport.connect(listen(transport, "second"))));
+      for (int index = 1; index <= 5000; index++) {
+        long latencyNanos = TimeUnit.MILLISECONDS.toNanos(index % 50 == 0 ? 300 : 3 + (index % 8));
+        group.recordLatency(latencyNanos);
+        group.recordCallLatency(latencyNanos);
+      }
+      int otherIndex = 1 - group.chooseReplica(0);
+
+      group.recordHedgeWinner(group.replicas.get(otherIndex));
+
+      assertThat(group.getHedgeDelayNanos()).isLessThan(TimeUnit.MILLISECONDS.toNanos(12));
+      assertThat(group.chooseReplica(0)).isEqualTo(otherIndex);
     }
   }
 

@@ -32,6 +32,9 @@ final class SubqueryScheduler implements AutoCloseable {
   private static final Duration INLINE_TIMEOUT = Duration.ofMillis(2);
   private static final long MAX_INLINE_CREDIT_NANOS = 1_500_000;
   private static final long MIN_BULK_COST_NANOS = 50_000_000;
+  private static final long MIN_MEDIUM_COST_NANOS = 5_000_000;
+  private static final int MAX_ACTIVE_COUNT_FOR_MEDIUM =
+      2 * Runtime.getRuntime().availableProcessors();
   private static final long MAX_SAMPLE_NANOS = 2 * MIN_BULK_COST_NANOS;
   private static final int SHAPE_BITS = 12;
   private static final int INTERACTIVE_THREAD_COUNT = 24;
@@ -73,6 +76,7 @@ final class SubqueryScheduler implements AutoCloseable {
   private final ThreadPoolExecutor interactiveWorkers =
       createPool("subquery-", INTERACTIVE_THREAD_COUNT);
   private final ThreadPoolExecutor bulkWorkers;
+  private volatile long meanBulkNanos;
 
   SubqueryScheduler(boolean isStoreInProcess) {
     this.isStoreInProcess = isStoreInProcess;
@@ -110,15 +114,37 @@ final class SubqueryScheduler implements AutoCloseable {
         && tryRunInline(shape, task)) {
       return;
     }
+    boolean isHeavy = bulk || isCostly(subquery, costNanos[shape]);
+    long delayNanos = bulkWorkers.getQueue().size() * meanBulkNanos / bulkWorkers.getCorePoolSize();
+    if (isHeavy && delayNanos > deadline.getRemainingNanos() / 3) {
+      task.fail(
+          new DocfedException(
+              ErrorCode.OVERLOADED,
+              "the source is overloaded: a heavy subquery would wait for %d ms; retry later"
+                  .formatted(TimeUnit.NANOSECONDS.toMillis(delayNanos))));
+      return;
+    }
     try {
-      (bulk || costNanos[shape] >= MIN_BULK_COST_NANOS ? bulkWorkers : interactiveWorkers)
-          .execute(() -> runOnWorker(shape, deadline, task));
+      (isHeavy ? bulkWorkers : interactiveWorkers)
+          .execute(() -> runOnWorker(shape, isHeavy, deadline, task));
     } catch (RejectedExecutionException e) {
       task.fail(
           new DocfedException(
               ErrorCode.OVERLOADED,
               "the source's queue of " + MAX_QUEUE_SIZE + " subqueries is full"));
     }
+  }
+
+  /**
+   * Medium searches on all workers would starve the fetches and the event loop, and the node would
+   * seem unreachable. A slow fetch mostly waits for the disk, so it needs the many workers.
+   */
+  private boolean isCostly(Subquery<?> subquery, long shapeNanos) {
+    return shapeNanos >= MIN_BULK_COST_NANOS
+        || (shapeNanos >= MIN_MEDIUM_COST_NANOS
+            && isStoreInProcess
+            && !(subquery instanceof Subquery.Fetch)
+            && interactiveWorkers.getActiveCount() >= MAX_ACTIVE_COUNT_FOR_MEDIUM);
   }
 
   private boolean tryRunInline(int shape, Task task) {
@@ -141,11 +167,18 @@ final class SubqueryScheduler implements AutoCloseable {
     return true;
   }
 
-  private void runOnWorker(int shape, Deadline deadline, Task task) {
+  private void runOnWorker(int shape, boolean isHeavy, Deadline deadline, Task task) {
     long startNanos = System.nanoTime();
     try {
       deadline.check();
-      task.run(deadline);
+      try {
+        task.run(deadline);
+      } finally {
+        if (isHeavy) {
+          long mean = meanBulkNanos;
+          meanBulkNanos = mean + (System.nanoTime() - startNanos - mean) / 8;
+        }
+      }
       recordCost(shape, startNanos);
     } catch (RuntimeException | Error failure) {
       task.fail(failure);
