@@ -131,7 +131,9 @@ final class MeteredFederation implements SourceClient, AutoCloseable {
         new QueryEngine(
             federation.getSchema(),
             new FederatedReaderFactory(federation, this),
-            Reflection.newProxy(SnapshotProvider.class, (_, _, _) -> snapshot),
+            Reflection.newProxy(
+                SnapshotProvider.class,
+                (_, method, _) -> method.getReturnType() == Snapshot.class ? snapshot : null),
             new byte[32],
             directory);
     var _ = runQuery("SELECT id FROM orders LIMIT 1", Principal.ADMINISTRATOR);
