@@ -84,3 +84,10 @@ From the commit to a mediator's adoption took 11 to 14 ms, and 181 ms the first 
 ## The commit log's members
 
 A member is moved like a replica, but its promotion is the log's [own change of members](log-membership.md), which has no version to mark. A promotion ends early only if the learner has failed. If the learner becomes a member at just that moment, it is a dead member like any other, and is replaced. The placement keeps every such move, so that a cluster file of any age can be brought to the present members.
+
+## Runs on separate processes
+
+- `PlacementTest` has four network namespaces and TLS. It joins a machine, renews the certificates, kills a site and then the controller, brings the site back with its old disk, and drains the new machine, under recorded traffic of which no request may fail. Its first run found that `cluster start` on the returning machine reported an error, because the agent stopped the replaced nodes while the command watched them.
+- Five random requests under `docfed verify`, each followed by a killed controller or a killed and emptied learner: four completed unaided and one was refused, with no violation in 12,825 operations. Four requests got no response, all in the cold first ten seconds, before any move.
+- An upgrade of five hosts took 137 s on four overloaded cores. With a repair timeout of 10 s, the slow restarts started six repairs, and each was rolled back when its replica returned.
+- A backup ran across a move, and a member of the log moved afterwards. `restore --all` brought back the earlier members. `cluster status --wait` then waited for the later member, which it had read before the log answered; it now follows the placement.

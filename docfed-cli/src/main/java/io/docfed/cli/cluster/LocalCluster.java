@@ -31,6 +31,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The nodes of a cluster that run on this machine, with their directory. */
@@ -215,6 +216,12 @@ public final class LocalCluster implements AutoCloseable {
   /** Waits until all the nodes are ready. Fails if a local one exits, or after a timeout. */
   public void waitUntilReady(List<NodeConfig> nodes, Progress progress)
       throws IOException, InterruptedException {
+    var _ = waitUntilReady(nodes, progress, () -> false);
+  }
+
+  /** Returns false as soon as {@code isCancelled} holds. */
+  boolean waitUntilReady(List<NodeConfig> nodes, Progress progress, BooleanSupplier isCancelled)
+      throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(READY_TIMEOUT);
     Map<NodeConfig, Deadline> mismatchDeadlines = new HashMap<>();
     for (int readyCount = 0; readyCount < nodes.size(); ) {
@@ -223,6 +230,9 @@ public final class LocalCluster implements AutoCloseable {
       if (status.isReady()) {
         readyCount++;
         continue;
+      }
+      if (isCancelled.getAsBoolean()) {
+        return false;
       }
       for (NodeConfig other : nodes) {
         if (localNodes.contains(other) && processes.findAnyProcess(other.getName()).isEmpty()) {
@@ -261,6 +271,7 @@ public final class LocalCluster implements AutoCloseable {
               + (status.detail() == null || status.code() == null ? "" : ": " + status.detail()));
       Thread.sleep(POLL_MILLIS);
     }
+    return true;
   }
 
   /** Returns whether the commit log contradicts a node that a restart would not change. */

@@ -3,13 +3,16 @@ package io.docfed.cli.cluster;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
+import com.google.common.util.concurrent.RateLimiter;
 import io.docfed.cli.io.MediatorClient;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConnection;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.PlacementFile;
 import io.docfed.mediator.live.LiveSourceStatus;
 import io.docfed.source.retention.LogRetention;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +26,8 @@ import picocli.CommandLine.Option;
 /** {@code docfed cluster status}. */
 @Command(name = "status", description = "Show the state of each node.")
 final class StatusCommand implements Callable<Integer> {
+  private static final double REFRESHES_PER_SECOND = 0.1;
+
   @Mixin private DataDirectoryOption dataDirectory = new DataDirectoryOption();
 
   @Option(names = "--json", description = "Print JSON.")
@@ -33,11 +38,12 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterDirectory.open(dataDirectory.getPath()).tryRefreshPlacement();
-    try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
-      if (shouldWait) {
-        cluster.waitUntilReady(cluster.getConfig().nodes(), new Progress("Waiting"));
-      }
+    ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
+    directory.tryRefreshPlacement();
+    if (shouldWait) {
+      waitUntilReady(directory);
+    }
+    try (LocalCluster cluster = LocalCluster.openAsWritten(directory.path())) {
       List<NodeStatus> statuses = new ArrayList<>();
       for (NodeStatus status : cluster.fetchStatuses(cluster.getConfig().nodes())) {
         statuses.add(addExitReason(cluster, status));
@@ -60,6 +66,33 @@ final class StatusCommand implements Callable<Integer> {
         ? ""
         : "\n\nThe commit log keeps changes beyond history_retention, because "
             + plan.limit().obstacle();
+  }
+
+  /** Begins again whenever the controller has replaced a node, which may be the awaited one. */
+  private static void waitUntilReady(ClusterDirectory directory)
+      throws IOException, InterruptedException {
+    Progress progress = new Progress("Waiting");
+    RateLimiter refreshLimiter = RateLimiter.create(REFRESHES_PER_SECOND);
+    while (true) {
+      PlacementFile known = PlacementFile.read(directory.path());
+      try (LocalCluster cluster = LocalCluster.openAsWritten(directory.path())) {
+        if (cluster.waitUntilReady(
+            cluster.getConfig().nodes(),
+            progress,
+            () -> refreshLimiter.tryAcquire() && !refreshPlacement(directory).equals(known))) {
+          return;
+        }
+      }
+    }
+  }
+
+  private static PlacementFile refreshPlacement(ClusterDirectory directory) {
+    try {
+      directory.tryRefreshPlacement();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return PlacementFile.read(directory.path());
   }
 
   private static String formatLiveSources(List<LiveSourceStatus> sources) {

@@ -58,6 +58,9 @@ public final class ServerMetrics {
 
   /** Does nothing if they are registered. */
   public void registerCacheCounters(RingStore store) {
+    if (registry.find("docfed.document.cache.hits").meter() != null) {
+      return;
+    }
     FunctionCounter.builder("docfed.document.cache.hits", store, RingStore::getHitCount)
         .register(registry);
     FunctionCounter.builder("docfed.document.cache.misses", store, RingStore::getMissCount)

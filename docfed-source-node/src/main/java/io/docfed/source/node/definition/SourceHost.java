@@ -326,6 +326,7 @@ public final class SourceHost implements AutoCloseable {
     }
     var _ = node.getFailure().thenAccept(host.getFailure()::complete);
     node.getRoutes().addInline(SourceMethods.CALL_OWNER_DATABASE, companion::dispatch);
+    transport.getBinding().setMayAdvance(true);
     OpenNode next = new OpenNode(definition, node, transport.getBinding());
     runtime = next;
     if (holdsCalls) {
@@ -430,6 +431,7 @@ public final class SourceHost implements AutoCloseable {
     }
     runtime = null;
     if (previous != null) {
+      previous.binding().setMayAdvance(false);
       previous.node().close();
     }
   }
