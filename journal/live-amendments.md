@@ -33,7 +33,7 @@ L1 to L7 of [capture](live-capture.md) hold. These give L1 to L3 for amendments:
 
 Earlier writers of a locked row precede the barrier, and later ones wait until after the log's commit. That is L2. The next attempt's barrier follows this one's echo, so an echo never meets a later amendment in the mirror.
 
-**A5** holds a batch back in two cases, until the echo or the abort. A document that was read again has the values from before a prepared transaction. And a row that an owner inserts into a document that is being moved or dropped would be left without its header.
+**A5** holds a batch back in three cases, until the echo or the abort. A document that was read again has the values from before a prepared transaction. A row that an owner inserts into a document that is being moved or dropped would be left without its header. And a change of a locked row means that the prepared transaction has been lost.
 
 **In doubt.** A new session first decides every attempt of the checkpoint and every prepared transaction through the log, which also fences the old session. Every replica of the first shard polls `pg_prepared_xacts`, because a late prepare of a paused node would block the creation of a slot.
 
@@ -56,3 +56,10 @@ Earlier writers of a locked row precede the barrier, and later ones wait until a
 ## Checks
 
 `CaptureSimulation` also runs the real registry, resolver and locked documents against attempts that update, move and create. Mediators die between any two calls, commits are lost, repeated and delayed, sessions end, two nodes compete, and an operator commits or rolls back prepared transactions. After every commit the mirror must equal the database at the logged position, plus the committed attempts without an echo. At the end nothing is prepared, and the database has every committed attempt. It detects two injected defects: no row locks, and a commit before the release.
+
+## What went wrong
+
+- Seed 175 of the simulation moved a document after its owner had inserted an *invalid* item between the lock and the barrier. The mirror lacks such a row, so it equalled the locked rows. The release now checks the invalid rows too.
+- In seed 252 an owner's change of a locked row was logged between the release and the amendment's commit, whose before-image was then wrong. Only a lost prepared transaction allows that. The first design had held batches back only for moves and drops.
+- Seed 349 inserted an item without a header between a move's lock and its barrier. The mirror withheld it, the move added the header, and the item stayed missing. The session now watches the stream for such rows from before the lock.
+- `verify` found that DDL on a live table refused an amendment as invalid. PostgreSQL reports an outdated cached plan with the same state as a `NOTIFY` before a prepare.

@@ -207,13 +207,13 @@ final class CaptureSession implements AutoCloseable {
     switch (event) {
       case ChangeEvent.Upsert upsert -> {
         batch.upsertRow(upsert.key(), upsert.row());
-        attempts.recordBatchRow(upsert.key().id(), false);
+        attempts.recordEvent(upsert.key(), false);
       }
       case ChangeEvent.Delete delete -> {
         batch.deleteRow(delete.key());
-        attempts.recordBatchRow(delete.key().id(), false);
+        attempts.recordEvent(delete.key(), true);
       }
-      case ChangeEvent.Truncate truncate -> batch.truncateFragment(truncate.fragmentIndex());
+      case ChangeEvent.Truncate truncate -> { batch.truncateFragment(truncate.fragmentIndex()); attempts.recordTruncation(); }
       case ChangeEvent.Barrier barrier -> receiveToken(barrier.token());
       case ChangeEvent.Commit commit -> {
         position = commit.position();
@@ -266,7 +266,7 @@ final class CaptureSession implements AutoCloseable {
       return;
     }
     isPositionLogged = true;
-    attempts.recordCommit();
+    attempts.recordCommit(state.condition());
     stream.acknowledge(position);
     batch.close();
     batch = new Batch(environment.limits().batch(), false);
@@ -441,7 +441,7 @@ final class CaptureSession implements AutoCloseable {
 
   /** The reads must see all transactions of the batch, or they would overwrite newer values. */
   private void rereadDocuments(IdList ids) {
-    ids.forEach(id -> attempts.recordBatchRow(id, true));
+    attempts.recordRead(ids);
     for (IdList part : ids.partition(IDS_PER_REREAD)) {
       for (FragmentView view : environment.source().views()) {
         stream.readRows(view.fragment().index(), part, batch::addRereadRow);

@@ -22,9 +22,8 @@ class CaptureSimulationTest {
         .isGreaterThan(SEED_COUNT);
   }
 
-  @Test
-  void amendmentsLoseNoUpdateAndLeaveNoPreparedTransaction() {
-    assertThat(IntStream.range(0, SEED_COUNT).parallel().map(seed -> runSeed(seed, true)).sum())
+  /** The further seeds have found defects. */
+@Test void amendmentsLoseNoUpdateAndLeaveNoPreparedTransaction() { assertThat(IntStream.concat(IntStream.range(0, SEED_COUNT), IntStream.of(175, 252, 349)).parallel().map(seed -> runSeed(seed, true)).sum())
         .isGreaterThan(5 * SEED_COUNT);
   }
 

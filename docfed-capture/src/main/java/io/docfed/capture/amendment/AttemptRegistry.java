@@ -1,5 +1,14 @@
 package io.docfed.capture.amendment;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.HashMap;
+
+import io.docfed.model.id.IdList;
+import java.util.function.Predicate;
+import io.docfed.model.change.RowKey;
+
+import io.docfed.commitlog.capture.MirrorCondition;
+
 import com.google.common.collect.Maps;
 import io.docfed.model.DocfedException;
 import io.docfed.model.change.RowSelection;
@@ -57,8 +66,12 @@ public final class AttemptRegistry {
 
   private final Map<String, Attempt> attemptsById = new LinkedHashMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
+
+/** By attempt: the document that it gives a header, until the stream has a new row of it. */
+private final Map<String, DocumentId> emptyDocumentsByAttempt = new HashMap<>();
+
   private final Runnable wakeUpSession;
-  private long receivedBarrierNumber;
+  private MirrorCondition condition = MirrorCondition.NOT_LOADED; private long receivedBarrierNumber;
   private @Nullable DocfedException closedError;
 
   /** The log has committed the attempts with finishedIds, whose echoes the session awaits. */
@@ -94,7 +107,14 @@ public final class AttemptRegistry {
     return requestBarrier();
   }
 
-  synchronized boolean isReleased(String attemptId) {
+  /** Begins before the attempt's lock. A mirror withholds an item without a header, so it cannot show that one was inserted since. */
+synchronized void watchEmptyDocument(String attemptId, DocumentId id) { emptyDocumentsByAttempt.put(attemptId, id); }
+
+/** Returns whether the stream has had no new row of the watched document. */
+@CanIgnoreReturnValue
+synchronized boolean endWatch(String attemptId) { return emptyDocumentsByAttempt.remove(attemptId) != null; }
+
+synchronized boolean isReleased(String attemptId) {
     Attempt attempt = attemptsById.get(attemptId);
     return attempt != null && attempt.phase != Phase.PREPARED;
   }
@@ -171,21 +191,24 @@ public final class AttemptRegistry {
     attemptsById.remove(attemptId);
   }
 
-  /**
-   * Records that the batch has a row of the document. An event can only concern a row that no
-   * attempt has locked, which matters to one that relies on the absence of further rows. A read
-   * returns the values from before the attempt, which would overwrite it.
-   */
-  public synchronized void recordBatchRow(@Nullable DocumentId id, boolean isRead) {
-    for (Attempt attempt : attemptsById.values()) {
-      RowSelection selection = attempt.selection;
-      attempt.holdsBatch |=
-          attempt.phase != Phase.PREPARED
-              && selection != null
-              && selection.id().equals(id)
-              && (isRead || selection.isWholeDocument());
-    }
-  }
+/**
+ * Records an event. Before the echo, one of a selected row is an insert that an attempt on the whole document has not seen, or
+ * means that the prepared transaction has been lost.
+ */
+public synchronized void recordEvent(RowKey key, boolean isDelete) { if (!isDelete && !emptyDocumentsByAttempt.isEmpty()) { emptyDocumentsByAttempt.values().removeIf(id -> id.equals(key.id())); }
+if (!attemptsById.isEmpty()) { holdBatchIf(selection -> selection.id().equals(key.id()) && selection.contains(key)); }
+}
+
+/** Only the loss of an attempt's locks lets a truncation reach its rows. */
+public synchronized void recordTruncation() { holdBatchIf(_ -> true); }
+
+/** A read returns the values from before a prepared transaction, which would overwrite it. */
+public synchronized void recordRead(IdList ids) { holdBatchIf(selection -> ids.contains(selection.id())); }
+
+private void holdBatchIf(Predicate<RowSelection> isAffected) {
+for (Attempt attempt : attemptsById.values()) {
+attempt.holdsBatch |= attempt.phase != Phase.PREPARED && attempt.selection != null && isAffected.test(attempt.selection);
+} }
 
   /** Returns whether the batch must not commit before an attempt's echo or abort. */
   public synchronized boolean holdsBatch() {
@@ -209,7 +232,7 @@ public final class AttemptRegistry {
   }
 
   /** Follows the commit of a batch, since which no barrier has been received. */
-  public synchronized void recordCommit() {
+  public synchronized void recordCommit(MirrorCondition newCondition) { condition = newCondition;
     for (Attempt attempt : attemptsById.values()) {
       if (attempt.phase == Phase.PREPARED && attempt.barrierNumber <= receivedBarrierNumber) {
         attempt.phase = Phase.RELEASED;
@@ -221,7 +244,12 @@ public final class AttemptRegistry {
     waiters.removeIf(waiter -> waiter.result.isDone());
   }
 
-  /** Fails all present and future waiters. */
+  /** Returns whether the mirror may lack one of the rows, as of the last commit, because it is invalid. */
+synchronized boolean mayHaveInvalidRow(RowSelection selection) {
+return condition.hasUnlistedRows() || condition.invalidRows().stream().anyMatch(row -> selection.id().equals(row.key().id()) && selection.contains(row.key()));
+}
+
+/** Fails all present and future waiters. */
   public synchronized void close(DocfedException error) {
     closedError = error;
     waiters.forEach(waiter -> waiter.result.completeExceptionally(error));

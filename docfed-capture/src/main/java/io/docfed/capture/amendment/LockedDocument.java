@@ -201,15 +201,17 @@ final class LockedDocument implements AutoCloseable {
 
   /**
    * Verifies, after the release, that the mirror has the locked rows. The before-images are then
-   * those of the log, whatever capture has withheld or an owner has inserted since the lock.
+   * those of the log, whatever an owner has inserted since the lock.
+ *
+ * @param mayHaveWithheldRow whether such a row may be invalid or lack a header, so that the mirror does not show it
    */
-  synchronized OwnerCall.StoredChanges verifyMirror(List<DocumentChange> changes) {
+  synchronized OwnerCall.StoredChanges verifyMirror(List<DocumentChange> changes, boolean mayHaveWithheldRow) {
     SortedMap<RowKey, Row> mirrorRows = new MirrorReader(environment).readRows(selection);
     Row header = mirrorRows.get(RowKey.ofHeader(id));
     Object version = header == null ? null : header.get(Schema.VERSION_FIELD);
     mirrorRows.computeIfPresent(
         RowKey.ofHeader(id), (_, row) -> row.with(Schema.VERSION_FIELD, null));
-    if (!mirrorRows.equals(originalRows)) {
+    if (!mirrorRows.equals(originalRows) || mayHaveWithheldRow) {
       throw createConflict();
     }
     Long newVersion =

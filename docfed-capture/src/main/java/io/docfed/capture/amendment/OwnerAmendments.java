@@ -1,5 +1,7 @@
 package io.docfed.capture.amendment;
 
+import io.docfed.model.schema.Schema;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -158,19 +160,17 @@ public final class OwnerAmendments implements AutoCloseable {
           ErrorCode.OVERLOADED,
           "the amendment's locks at source " + environment.source() + " have expired");
     }
-    List<DocumentChange> stored;
-    LockedDocument document =
-        open == null ? beginTransaction(call.changes().getFirst().id()) : open.document();
-    try (document) {
-      stored = call.changes().stream().map(document::writeChange).toList();
-      document.prepare(names.formatName(attemptId));
-    }
-    return new PendingRelease(
-        attemptId,
-        session.addPrepared(attemptId, document.getSelection(), environment.clock().getAsLong()),
-        session,
-        () -> document.verifyMirror(stored));
-  }
+DocumentId id = call.changes().getFirst().id();
+boolean insertsHeader = call.changes().stream().flatMap(change -> change.rows().stream()).anyMatch(row -> row.fragmentIndex() == Schema.HEADER_INDEX && row.before() == null)
+&& environment.source().views().getFirst().listsAllDocuments();
+if (insertsHeader) { session.watchEmptyDocument(attemptId, id); }
+try (LockedDocument document = open == null ? beginTransaction(id) : open.document()) {
+List<DocumentChange> stored = call.changes().stream().map(document::writeChange).toList();
+document.prepare(names.formatName(attemptId));
+return new PendingRelease(attemptId, session.addPrepared(attemptId, document.getSelection(), environment.clock().getAsLong()), session,
+() -> document.verifyMirror(stored, (insertsHeader && !session.endWatch(attemptId)) || session.mayHaveInvalidRow(document.getSelection())));
+} catch (RuntimeException e) { session.endWatch(attemptId); throw e; }
+}
 
   /** Waits for the release. Only after its result may the mediator commit the attempt. */
   public OwnerCall.StoredChanges endPrepare(PendingRelease pending) {
@@ -181,7 +181,7 @@ public final class OwnerAmendments implements AutoCloseable {
       }
       return pending.verification().get();
     } catch (DocfedException e) {
-      runOrLog(() -> resolveAttempt(pending.attemptId(), pending.registry()));
+      pending.registry().endWatch(pending.attemptId()); runOrLog(() -> resolveAttempt(pending.attemptId(), pending.registry()));
       throw e;
     }
   }

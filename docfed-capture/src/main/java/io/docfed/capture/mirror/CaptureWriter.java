@@ -58,7 +58,7 @@ public final class CaptureWriter implements ChangeSink {
   private @Nullable DocumentId firstId;
   private @Nullable DocumentId currentId;
   private AmendmentInfo.Kind currentKind = AmendmentInfo.Kind.UPDATE;
-  private long currentCheckedSnapshot;
+  private String currentReason = ""; private long currentCheckedSnapshot;
   private long rowBytes;
   private long totalBytes;
 
@@ -78,7 +78,7 @@ public final class CaptureWriter implements ChangeSink {
     if (!id.equals(currentId)) {
       firstId = firstId == null ? id : firstId;
       currentId = id;
-      currentKind = classifyChange(change);
+      currentKind = classifyChange(change); currentReason = reason;
       currentCheckedSnapshot =
           currentKind == AmendmentInfo.Kind.CREATE ? checkedSnapshot : CaptureRequest.UNCHECKED;
     }
@@ -86,7 +86,9 @@ public final class CaptureWriter implements ChangeSink {
     rowBytes += change.estimateBytes();
   }
 
-  /** A document's first change is that of its header, if it has one. */
+  @Override public void markWithheld() { currentReason = reason + "; a row has become invalid, and is shown as deleted until it is corrected"; }
+
+/** A document's first change is that of its header, if it has one. */
   private AmendmentInfo.Kind classifyChange(RowChange first) {
     if (!holdsRoot || first.fragmentIndex() != Schema.HEADER_INDEX) {
       return AmendmentInfo.Kind.UPDATE;
@@ -110,7 +112,7 @@ public final class CaptureWriter implements ChangeSink {
     if (buffer.writes.isEmpty() || !buffer.writes.getLast().documentId().equals(currentId)) {
       buffer.writes.add(
           new DocumentWrite(
-              currentId, AmendmentInfo.ofCapture(currentKind, reason), new ArrayList<>()));
+              currentId, AmendmentInfo.ofCapture(currentKind, currentReason), new ArrayList<>()));
     }
     buffer.writes.getLast().parts().add(part);
     buffer.checkedSnapshot = Math.min(buffer.checkedSnapshot, currentCheckedSnapshot);

@@ -12,4 +12,7 @@ public interface ChangeSink {
    * @param checkedSnapshot as in {@link CaptureRequest.Change}, for the change's document
    */
   void addChange(DocumentId id, RowChange change, long checkedSnapshot);
+
+/** Reports that the last change deletes a row which the database still has, but which is invalid. */
+default void markWithheld() {}
 }
