@@ -49,7 +49,7 @@ Earlier writers of a locked row precede the barrier, and later ones wait until a
 | Who emits the barrier | the capture thread, once for all who wait | Each prepare's connection: that saves about a millisecond while capture is idle, but costs a commit for each attempt |
 | Triggers that write other mapped rows | the session's row counters reveal them. The write is then repeated row by row with the document locked whole, and the changes join the amendment | Refusing all would exclude a trigger that maintains a header's total. Capturing them later would tear the database's transaction |
 | Triggers that write other documents | refused | Finding those rows needs a scan of the table. A row that one statement writes twice looks the same, and is refused too |
-| A database that has lost a committed amendment | the mirror follows it | Reapplying it would overrule an owner who has restored on purpose. It is the way to close this gap for an asynchronous failover |
+| A database that has lost a committed amendment | the mirror follows it | This is an open bug: the amendment is lost in part. Reapplying it needs proof that it is lost, because equal values do not tell a loss from an owner who has undone it. A missing echo proves that only while the stream continues. After a failover it takes a table of attempts in the database |
 | A refusal for an absent or existing document | a barrier at the live partitions, and one more try | Refusing from the mirror fails an officer who amends what the owner has just inserted |
 | Size | 10,000 rows and 2 MB of live sources | Chunks would hold the owner's locks for their upload |
 

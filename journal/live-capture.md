@@ -8,7 +8,7 @@ An authority had to choose between locking its applications out (managed) and lo
 
 - **L1** At any snapshot, a mirror holds a prefix of the owner's transactions, each whole and once.
 - **L2** Writes to one row have the same order in the log and the database.
-- **L3** An amendment commits only while durably prepared in every live database that it changes. Nothing prepares yet, so an amendment that would change a live source is refused.
+- **L3** An amendment commits only while durably prepared in every live database that it changes. See [amendments](live-amendments.md).
 - **L4** A slot is acknowledged only up to what the log holds. A slot whose first position is not yet in the log carries no promise: every failure before that commit discards it.
 - **L5** Every answer states its freshness. Beyond the bound it fails, or is partial and names the source.
 - **L6** An invalid row is unknown, never absent, and never stops capture.
@@ -16,7 +16,7 @@ An authority had to choose between locking its applications out (managed) and lo
 
 ## One mechanism: the batch
 
-A **batch** maps row keys to their newest values, or to "deleted". It spills to sorted runs on disk. Committing it means reading the same keys from the mirror at the log's head, and proposing the difference, with the mirror's rows as before-images. Only capture changes a mirror, so the log's compare-and-set proves that those before-images are current.
+A **batch** maps row keys to their newest values, or to "deleted". It spills to sorted runs on disk. Committing it means reading the same keys from the mirror at the log's head, and proposing the difference, with the mirror's rows as before-images. Only capture and amendments change a mirror, never the same rows at once, so the log's compare-and-set proves that those before-images are current.
 
 A batch may also contain **unsynchronized reads**: rows read from the tables at an unknown position. The rule that makes them exact:
 
@@ -27,7 +27,7 @@ Everything else is a case of this:
 
 | Case | Batch |
 |---|---|
-| Streaming | whole transactions of about 20 ms, no reads |
+| Streaming | whole transactions of about 50 ms, no reads |
 | A million-row transaction | spills; its difference is uploaded in chunks, and one entry commits them |
 | First load | a new slot, and all tables read in short transactions. The mirror is empty, so the difference is committed as an import |
 | Resynchronization | the same, and the mirror's rows that the batch lacks are deleted. One commit |
@@ -96,4 +96,35 @@ PostgreSQL 15 and all nodes shared 4 cores of a machine with a load average of 3
 | A million headers in one transaction | visible after 33 s, and after 32 s with a heap of 256 MB |
 | An owner's commit until a query shows it, beside 2,000 transactions/s, three runs | p50 48, 62, 51 ms; p99 2,399, 340, 166 ms |
 
-The load reaches about 5,000 documents of 20 items a second, a tenth of the target. Its three steps run one after the other, each on one thread: the scan had 26% of the samples, the comparison 21%, and the embedded store's staging and segment build 42%. Scanning ranges in parallel and staging several loads at once is the next step. The cost to the owner and the searches' latency at full traffic are not measured.
+That load reached about 5,000 documents of 20 items a second, a tenth of the target, with each of its steps on one thread.
+
+### A faster first load
+
+The tariff office of 100,000 dossiers has 3.6 million rows. Its load took 9.4 s of samples on the capture thread, 3.8 s in staging and the segment build, and 8.7 s in 524 collections: every row lived in a sorted map until its spill, and was copied out of a young generation of 32 MB.
+
+**Roofline.** That is 3.6 µs of Java a row without the collector, and about 1 µs for `COPY`, which is an estimate. The target of 50,000 dossiers is a million rows a second, so it needs about 5 cores in every step. A mirror with one replica also sends 100 bytes a row to three log members, which is then 100 MB/s.
+
+Two changes, measured together: rows that arrive in key order go straight to the run file, and both the scan and the comparison run on up to 8 threads. A scan splits a table at sampled percentiles of its key. The comparison splits the spooled rows by their seek points, and stages one load for each range.
+
+| Three alternating runs, 4 cores at a load average of 120 to 170, so 2 threads | Wall, s | The node's CPU, s |
+|---|---|---|
+| Before | 62.9, 59.4, 57.2 | 47.6, 44.3, 43.3 |
+| After | 47.2, 44.1, 42.1 | 40.7, 36.3, 36.7 |
+
+That is still 80,000 rows a second, with three other sources loading on the same cores, and the CPU time includes a cold JVM. The gain from 8 threads is not measured. Scanning straight into segments from one exported snapshot was not built: it would hold a lock and a snapshot for the whole load, and needs a second way to merge the stream.
+
+The simulation caught a mistake in the first change. A batch whose spilled rows were all in the unwritten block counted as empty, and its position was committed without them.
+
+### Owners' traffic
+
+`docfed bench` ran against four live sources, one of which held all headers, with 100,000 dossiers. All nodes, PostgreSQL and the driver shared 4 cores at a load average of 40, with a commit interval of 20 ms. These are single runs.
+
+| Traffic | Result |
+|---|---|
+| 1,660 owner transactions/s | visible after p50 52 ms, p99 635 ms. The owners' own commits had a p99 of 1,726 ms, so the machine or its disk stalled |
+| 40 amendments/s of 2 to 4 live sources | p50 26 ms, p99 90 ms |
+| 820 owner transactions/s, 20 amendments/s and 20 searches/s, load average 70 to 100 | no wrong answer; 100 sampled answers equalled the reference, and 30 the sources' own |
+
+In the first run the four WAL senders took 0.21 cores and all other sessions 0.64. Each sender decodes the whole WAL of the shared server, so one owner with one slot pays less than that third. Its throughput with and without capture is not measured.
+
+A commit cost about 3.5 ms of CPU in all: 0.7 on the capture thread, 0.9 in its mirror, 1.2 in the log's members and 0.7 in the database. So the interval is now 50 ms, which bounds 33 sources to 660 commits a second instead of 1,650. Its effect is not measured. An amendment's barrier commits at once.

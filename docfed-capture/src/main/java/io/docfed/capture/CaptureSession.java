@@ -47,8 +47,8 @@ final class CaptureSession implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CaptureSession.class);
 
   /**
-   * A commit costs about 3 ms of CPU in all nodes and the database. An amendment's barrier does not
-   * wait for this.
+   * A commit costs about 3.5 ms of CPU in all nodes and the database. An amendment's barrier does
+   * not wait for this.
    */
   private static final long COMMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -213,7 +213,10 @@ final class CaptureSession implements AutoCloseable {
         batch.deleteRow(delete.key());
         attempts.recordEvent(delete.key(), true);
       }
-      case ChangeEvent.Truncate truncate -> { batch.truncateFragment(truncate.fragmentIndex()); attempts.recordTruncation(); }
+      case ChangeEvent.Truncate truncate -> {
+        batch.truncateFragment(truncate.fragmentIndex());
+        attempts.recordTruncation();
+      }
       case ChangeEvent.Barrier barrier -> receiveToken(barrier.token());
       case ChangeEvent.Commit commit -> {
         position = commit.position();
@@ -240,6 +243,13 @@ final class CaptureSession implements AutoCloseable {
       return;
     }
     LeaderTime time = barriers.receiveBarrier(token);
+    List<String> lostIds = attempts.listLostAttempts();
+    if (!lostIds.isEmpty()) {
+      throw new ContinuityException(
+          "its database has lost its part of "
+              + resolver.describeCommits(lostIds)
+              + ", as after ROLLBACK PREPARED; send the changes again under a new amendment_id");
+    }
     freshAsOf = time == null ? freshAsOf : time;
     if (attempts.isCommitAwaited() && !isPostponed) {
       nextCommitNanos = environment.clock().getAsLong();

@@ -23,7 +23,13 @@ class CaptureSimulationTest {
   }
 
   /** The further seeds have found defects. */
-@Test void amendmentsLoseNoUpdateAndLeaveNoPreparedTransaction() { assertThat(IntStream.concat(IntStream.range(0, SEED_COUNT), IntStream.of(175, 252, 349)).parallel().map(seed -> runSeed(seed, true)).sum())
+  @Test
+  void amendmentsLoseNoUpdateAndLeaveNoPreparedTransaction() {
+    assertThat(
+            IntStream.concat(IntStream.range(0, SEED_COUNT), IntStream.of(175, 252, 349))
+                .parallel()
+                .map(seed -> runSeed(seed, true))
+                .sum())
         .isGreaterThan(5 * SEED_COUNT);
   }
 

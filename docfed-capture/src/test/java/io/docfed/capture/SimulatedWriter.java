@@ -1,5 +1,7 @@
 package io.docfed.capture;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Maps;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -14,8 +16,10 @@ import io.docfed.model.value.Row;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.OwnerWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -91,6 +95,11 @@ final class SimulatedWriter implements OwnerWriter {
       if (name.equals(transaction.name)) {
         transactions.remove(transaction);
         if (commits) {
+          transaction.beforeImages.forEach(
+              (key, before) ->
+                  assertThat(database.getRows().get(key))
+                      .as("the row %s that an amendment overwrites", key)
+                      .isEqualTo(before));
           database.commitPrepared(name, transaction.writes);
         }
       }
@@ -115,6 +124,7 @@ final class SimulatedWriter implements OwnerWriter {
     /** A null value is a delete. */
     private final SortedMap<RowKey, Row> writes = new TreeMap<>();
 
+    private final Map<RowKey, Row> beforeImages = new HashMap<>();
     private String name;
 
     SimulatedTransaction(DocumentId id) {
@@ -158,6 +168,7 @@ final class SimulatedWriter implements OwnerWriter {
         }
         lockedKeys.add(key);
         writes.put(key, change.after());
+        beforeImages.put(key, change.before());
       }
       return true;
     }

@@ -239,6 +239,8 @@ final class JsonScanner {
 
   /** Reads a non-negative decimal with at most two fraction digits. */
   long readCents() {
+    // An owner's transaction may move more duty out of an item than it has.
+    int sign = tryConsume('-') ? -1 : 1;
     long cents = readInteger() * 100;
     if (tryConsume('.')) {
       int start = position;
@@ -248,7 +250,7 @@ final class JsonScanner {
       }
       cents += position - start == 1 ? fraction * 10 : fraction;
     }
-    return cents;
+    return sign * cents;
   }
 
   /** Reads a quoted date as epoch days, or a quoted whole-second UTC timestamp as epoch seconds. */

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.benchmark.owner.OwnerDatabases;
 import io.docfed.benchmark.owner.OwnerSession;
-import io.docfed.model.Deadline;
 import java.io.IOException;
 import java.net.URI;
 import java.sql.Connection;
@@ -190,10 +189,10 @@ public final class OwnerWorkload implements AutoCloseable {
 
   /** No earlier amendment is then in transit when the next one is sent. */
   private Event.Outcome sendUntilCommitted(ObjectNode request) throws InterruptedException {
-    Deadline deadline = Deadline.after(RECOVERY_TIMEOUT);
+    long deadline = history.getTimeMicros() + RECOVERY_TIMEOUT.toNanos() / 1000;
     while (true) {
       Event.Outcome outcome = client.sendAmendment(target.drawMediator(), request).outcome();
-      if (!Workload.isTransient(outcome) || deadline.isExpired()) {
+      if (!Workload.isTransient(outcome) || history.getTimeMicros() >= deadline) {
         return outcome;
       }
       pause(CLIENT_INTERVAL);
@@ -244,15 +243,15 @@ public final class OwnerWorkload implements AutoCloseable {
    * ended.
    */
   public void recordFinalState() throws InterruptedException {
-    Deadline deadline = Deadline.after(RECOVERY_TIMEOUT);
+    long deadline = history.getTimeMicros() + RECOVERY_TIMEOUT.toNanos() / 1000;
     Event.DatabaseState state = readDatabases();
-    while (!state.problems().isEmpty() && !deadline.isExpired()) {
+    while (!state.problems().isEmpty() && history.getTimeMicros() < deadline) {
       pause(CLIENT_INTERVAL);
       state = readDatabases();
     }
     history.append(state);
     Event.LedgerRead read = readDossiers(true, true);
-    while (read.errorCode() != null && !deadline.isExpired()) {
+    while (read.errorCode() != null && history.getTimeMicros() < deadline) {
       pause(CLIENT_INTERVAL);
       read = readDossiers(true, true);
     }

@@ -1,24 +1,20 @@
 package io.docfed.capture.amendment;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.HashMap;
-
-import io.docfed.model.id.IdList;
-import java.util.function.Predicate;
-import io.docfed.model.change.RowKey;
-
-import io.docfed.commitlog.capture.MirrorCondition;
-
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.model.DocfedException;
+import io.docfed.model.change.RowKey;
 import io.docfed.model.change.RowSelection;
 import io.docfed.model.id.DocumentId;
-import io.docfed.source.capture.ContinuityException;
+import io.docfed.model.id.IdList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,11 +63,12 @@ public final class AttemptRegistry {
   private final Map<String, Attempt> attemptsById = new LinkedHashMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
 
-/** By attempt: the document that it gives a header, until the stream has a new row of it. */
-private final Map<String, DocumentId> emptyDocumentsByAttempt = new HashMap<>();
+  /** By attempt: the document that it gives a header, until the stream has a new row of it. */
+  private final Map<String, DocumentId> emptyDocumentsByAttempt = new HashMap<>();
 
   private final Runnable wakeUpSession;
-  private MirrorCondition condition = MirrorCondition.NOT_LOADED; private long receivedBarrierNumber;
+  private MirrorCondition condition = MirrorCondition.NOT_LOADED;
+  private long receivedBarrierNumber;
   private @Nullable DocfedException closedError;
 
   /** The log has committed the attempts with finishedIds, whose echoes the session awaits. */
@@ -107,14 +104,21 @@ private final Map<String, DocumentId> emptyDocumentsByAttempt = new HashMap<>();
     return requestBarrier();
   }
 
-  /** Begins before the attempt's lock. A mirror withholds an item without a header, so it cannot show that one was inserted since. */
-synchronized void watchEmptyDocument(String attemptId, DocumentId id) { emptyDocumentsByAttempt.put(attemptId, id); }
+  /**
+   * Begins before the attempt's lock. A mirror withholds an item without a header, so it cannot
+   * show that one was inserted since.
+   */
+  synchronized void watchEmptyDocument(String attemptId, DocumentId id) {
+    emptyDocumentsByAttempt.put(attemptId, id);
+  }
 
-/** Returns whether the stream has had no new row of the watched document. */
-@CanIgnoreReturnValue
-synchronized boolean endWatch(String attemptId) { return emptyDocumentsByAttempt.remove(attemptId) != null; }
+  /** Returns whether the stream has had no new row of the watched document. */
+  @CanIgnoreReturnValue
+  synchronized boolean endWatch(String attemptId) {
+    return emptyDocumentsByAttempt.remove(attemptId) != null;
+  }
 
-synchronized boolean isReleased(String attemptId) {
+  synchronized boolean isReleased(String attemptId) {
     Attempt attempt = attemptsById.get(attemptId);
     return attempt != null && attempt.phase != Phase.PREPARED;
   }
@@ -165,17 +169,22 @@ synchronized boolean isReleased(String attemptId) {
         .forEach(attempt -> attempt.barrierNumber = Math.min(attempt.barrierNumber, number));
   }
 
-  /** Throws if the database lacks an amendment that the mirror has. */
   public synchronized void receiveBarrier(long number) {
     receivedBarrierNumber = number;
-    attemptsById.forEach(
-        (id, attempt) -> {
-          if (attempt.phase == Phase.FINISHED && attempt.barrierNumber <= number) {
-            throw new ContinuityException(
-                "its database has lost the prepared transaction of a committed amendment (attempt %s), as after ROLLBACK PREPARED or a failover"
-                    .formatted(id));
-          }
-        });
+  }
+
+  /**
+   * Returns the committed attempts whose echoes should have arrived, so that the database lacks
+   * them.
+   */
+  public synchronized List<String> listLostAttempts() {
+    return List.copyOf(
+        Maps.filterValues(
+                attemptsById,
+                attempt ->
+                    attempt.phase == Phase.FINISHED
+                        && attempt.barrierNumber <= receivedBarrierNumber)
+            .keySet());
   }
 
   /**
@@ -191,24 +200,37 @@ synchronized boolean isReleased(String attemptId) {
     attemptsById.remove(attemptId);
   }
 
-/**
- * Records an event. Before the echo, one of a selected row is an insert that an attempt on the whole document has not seen, or
- * means that the prepared transaction has been lost.
- */
-public synchronized void recordEvent(RowKey key, boolean isDelete) { if (!isDelete && !emptyDocumentsByAttempt.isEmpty()) { emptyDocumentsByAttempt.values().removeIf(id -> id.equals(key.id())); }
-if (!attemptsById.isEmpty()) { holdBatchIf(selection -> selection.id().equals(key.id()) && selection.contains(key)); }
-}
+  /**
+   * Records an event. Before the echo, one of a selected row is an insert that an attempt on the
+   * whole document has not seen, or means that the prepared transaction has been lost.
+   */
+  public synchronized void recordEvent(RowKey key, boolean isDelete) {
+    if (!isDelete && !emptyDocumentsByAttempt.isEmpty()) {
+      emptyDocumentsByAttempt.values().removeIf(id -> id.equals(key.id()));
+    }
+    if (!attemptsById.isEmpty()) {
+      holdBatchIf(selection -> selection.id().equals(key.id()) && selection.contains(key));
+    }
+  }
 
-/** Only the loss of an attempt's locks lets a truncation reach its rows. */
-public synchronized void recordTruncation() { holdBatchIf(_ -> true); }
+  /** Only the loss of an attempt's locks lets a truncation reach its rows. */
+  public synchronized void recordTruncation() {
+    holdBatchIf(_ -> true);
+  }
 
-/** A read returns the values from before a prepared transaction, which would overwrite it. */
-public synchronized void recordRead(IdList ids) { holdBatchIf(selection -> ids.contains(selection.id())); }
+  /** A read returns the values from before a prepared transaction, which would overwrite it. */
+  public synchronized void recordRead(IdList ids) {
+    holdBatchIf(selection -> ids.contains(selection.id()));
+  }
 
-private void holdBatchIf(Predicate<RowSelection> isAffected) {
-for (Attempt attempt : attemptsById.values()) {
-attempt.holdsBatch |= attempt.phase != Phase.PREPARED && attempt.selection != null && isAffected.test(attempt.selection);
-} }
+  private void holdBatchIf(Predicate<RowSelection> isAffected) {
+    for (Attempt attempt : attemptsById.values()) {
+      attempt.holdsBatch |=
+          attempt.phase != Phase.PREPARED
+              && attempt.selection != null
+              && isAffected.test(attempt.selection);
+    }
+  }
 
   /** Returns whether the batch must not commit before an attempt's echo or abort. */
   public synchronized boolean holdsBatch() {
@@ -232,7 +254,8 @@ attempt.holdsBatch |= attempt.phase != Phase.PREPARED && attempt.selection != nu
   }
 
   /** Follows the commit of a batch, since which no barrier has been received. */
-  public synchronized void recordCommit(MirrorCondition newCondition) { condition = newCondition;
+  public synchronized void recordCommit(MirrorCondition newCondition) {
+    condition = newCondition;
     for (Attempt attempt : attemptsById.values()) {
       if (attempt.phase == Phase.PREPARED && attempt.barrierNumber <= receivedBarrierNumber) {
         attempt.phase = Phase.RELEASED;
@@ -244,12 +267,18 @@ attempt.holdsBatch |= attempt.phase != Phase.PREPARED && attempt.selection != nu
     waiters.removeIf(waiter -> waiter.result.isDone());
   }
 
-  /** Returns whether the mirror may lack one of the rows, as of the last commit, because it is invalid. */
-synchronized boolean mayHaveInvalidRow(RowSelection selection) {
-return condition.hasUnlistedRows() || condition.invalidRows().stream().anyMatch(row -> selection.id().equals(row.key().id()) && selection.contains(row.key()));
-}
+  /**
+   * Returns whether the mirror may lack one of the rows, as of the last commit, because it is
+   * invalid.
+   */
+  synchronized boolean mayHaveInvalidRow(RowSelection selection) {
+    return condition.hasUnlistedRows()
+        || condition.invalidRows().stream()
+            .anyMatch(
+                row -> selection.id().equals(row.key().id()) && selection.contains(row.key()));
+  }
 
-/** Fails all present and future waiters. */
+  /** Fails all present and future waiters. */
   public synchronized void close(DocfedException error) {
     closedError = error;
     waiters.forEach(waiter -> waiter.result.completeExceptionally(error));

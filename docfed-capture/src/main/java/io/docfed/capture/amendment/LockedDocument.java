@@ -202,10 +202,12 @@ final class LockedDocument implements AutoCloseable {
   /**
    * Verifies, after the release, that the mirror has the locked rows. The before-images are then
    * those of the log, whatever an owner has inserted since the lock.
- *
- * @param mayHaveWithheldRow whether such a row may be invalid or lack a header, so that the mirror does not show it
+   *
+   * @param mayHaveWithheldRow whether such a row may be invalid or lack a header, so that the
+   *     mirror does not show it
    */
-  synchronized OwnerCall.StoredChanges verifyMirror(List<DocumentChange> changes, boolean mayHaveWithheldRow) {
+  synchronized OwnerCall.StoredChanges verifyMirror(
+      List<DocumentChange> changes, boolean mayHaveWithheldRow) {
     SortedMap<RowKey, Row> mirrorRows = new MirrorReader(environment).readRows(selection);
     Row header = mirrorRows.get(RowKey.ofHeader(id));
     Object version = header == null ? null : header.get(Schema.VERSION_FIELD);

@@ -1,7 +1,5 @@
 package io.docfed.capture.amendment;
 
-import io.docfed.model.schema.Schema;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -16,6 +14,7 @@ import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.source.wire.OwnerCall;
@@ -160,17 +159,32 @@ public final class OwnerAmendments implements AutoCloseable {
           ErrorCode.OVERLOADED,
           "the amendment's locks at source " + environment.source() + " have expired");
     }
-DocumentId id = call.changes().getFirst().id();
-boolean insertsHeader = call.changes().stream().flatMap(change -> change.rows().stream()).anyMatch(row -> row.fragmentIndex() == Schema.HEADER_INDEX && row.before() == null)
-&& environment.source().views().getFirst().listsAllDocuments();
-if (insertsHeader) { session.watchEmptyDocument(attemptId, id); }
-try (LockedDocument document = open == null ? beginTransaction(id) : open.document()) {
-List<DocumentChange> stored = call.changes().stream().map(document::writeChange).toList();
-document.prepare(names.formatName(attemptId));
-return new PendingRelease(attemptId, session.addPrepared(attemptId, document.getSelection(), environment.clock().getAsLong()), session,
-() -> document.verifyMirror(stored, (insertsHeader && !session.endWatch(attemptId)) || session.mayHaveInvalidRow(document.getSelection())));
-} catch (RuntimeException e) { session.endWatch(attemptId); throw e; }
-}
+    DocumentId id = call.changes().getFirst().id();
+    boolean insertsHeader =
+        call.changes().stream()
+                .flatMap(change -> change.rows().stream())
+                .anyMatch(row -> row.fragmentIndex() == Schema.HEADER_INDEX && row.before() == null)
+            && environment.source().views().getFirst().listsAllDocuments();
+    if (insertsHeader) {
+      session.watchEmptyDocument(attemptId, id);
+    }
+    try (LockedDocument document = open == null ? beginTransaction(id) : open.document()) {
+      List<DocumentChange> stored = call.changes().stream().map(document::writeChange).toList();
+      document.prepare(names.formatName(attemptId));
+      return new PendingRelease(
+          attemptId,
+          session.addPrepared(attemptId, document.getSelection(), environment.clock().getAsLong()),
+          session,
+          () ->
+              document.verifyMirror(
+                  stored,
+                  (insertsHeader && !session.endWatch(attemptId))
+                      || session.mayHaveInvalidRow(document.getSelection())));
+    } catch (RuntimeException e) {
+      session.endWatch(attemptId);
+      throw e;
+    }
+  }
 
   /** Waits for the release. Only after its result may the mediator commit the attempt. */
   public OwnerCall.StoredChanges endPrepare(PendingRelease pending) {
@@ -181,7 +195,8 @@ return new PendingRelease(attemptId, session.addPrepared(attemptId, document.get
       }
       return pending.verification().get();
     } catch (DocfedException e) {
-      pending.registry().endWatch(pending.attemptId()); runOrLog(() -> resolveAttempt(pending.attemptId(), pending.registry()));
+      pending.registry().endWatch(pending.attemptId());
+      runOrLog(() -> resolveAttempt(pending.attemptId(), pending.registry()));
       throw e;
     }
   }

@@ -324,7 +324,11 @@ public final class BatchComparison {
   private void addChange(
       DocumentId id, FragmentView view, @Nullable Row before, @Nullable Row after) {
     if (!Objects.equals(before, after) && incompleteIds.size() == 0) {
-      RowChange change = new RowChange(view.fragment().index(), before, after); sink.addChange(id, change, checkedSnapshot); if (after == null && invalidRows.containsKey(RowKey.ofChange(id, change))) { sink.markWithheld(); }
+      RowChange change = new RowChange(view.fragment().index(), before, after);
+      sink.addChange(id, change, checkedSnapshot);
+      if (after == null && invalidRows.containsKey(RowKey.ofChange(id, change))) {
+        sink.markWithheld();
+      }
     }
   }
 }

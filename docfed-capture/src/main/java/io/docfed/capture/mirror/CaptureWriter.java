@@ -58,7 +58,8 @@ public final class CaptureWriter implements ChangeSink {
   private @Nullable DocumentId firstId;
   private @Nullable DocumentId currentId;
   private AmendmentInfo.Kind currentKind = AmendmentInfo.Kind.UPDATE;
-  private String currentReason = ""; private long currentCheckedSnapshot;
+  private String currentReason = "";
+  private long currentCheckedSnapshot;
   private long rowBytes;
   private long totalBytes;
 
@@ -78,7 +79,8 @@ public final class CaptureWriter implements ChangeSink {
     if (!id.equals(currentId)) {
       firstId = firstId == null ? id : firstId;
       currentId = id;
-      currentKind = classifyChange(change); currentReason = reason;
+      currentKind = classifyChange(change);
+      currentReason = reason;
       currentCheckedSnapshot =
           currentKind == AmendmentInfo.Kind.CREATE ? checkedSnapshot : CaptureRequest.UNCHECKED;
     }
@@ -86,9 +88,13 @@ public final class CaptureWriter implements ChangeSink {
     rowBytes += change.estimateBytes();
   }
 
-  @Override public void markWithheld() { currentReason = reason + "; a row has become invalid, and is shown as deleted until it is corrected"; }
+  @Override
+  public void markWithheld() {
+    currentReason =
+        reason + "; a row has become invalid, and is shown as deleted until it is corrected";
+  }
 
-/** A document's first change is that of its header, if it has one. */
+  /** A document's first change is that of its header, if it has one. */
   private AmendmentInfo.Kind classifyChange(RowChange first) {
     if (!holdsRoot || first.fragmentIndex() != Schema.HEADER_INDEX) {
       return AmendmentInfo.Kind.UPDATE;

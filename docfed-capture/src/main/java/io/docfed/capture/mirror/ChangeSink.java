@@ -13,6 +13,8 @@ public interface ChangeSink {
    */
   void addChange(DocumentId id, RowChange change, long checkedSnapshot);
 
-/** Reports that the last change deletes a row which the database still has, but which is invalid. */
-default void markWithheld() {}
+  /**
+   * Reports that the last change deletes a row which the database still has, but which is invalid.
+   */
+  default void markWithheld() {}
 }

@@ -310,7 +310,14 @@ class LiveCaptureTest {
       cluster.queryCurrent(sql).requireError(502, "SOURCE_ERROR");
     }
     cluster.getClient().getDocument("orders", 13).requireError(502, "SOURCE_ERROR");
-assertThat(cluster.getClient().sendGet("/v1/documents/orders/13/history").requireSuccess().at("/amendments/0/reason").asText()).contains("has become invalid");
+    assertThat(
+            cluster
+                .getClient()
+                .sendGet("/v1/documents/orders/13/history")
+                .requireSuccess()
+                .at("/amendments/0/reason")
+                .asText())
+        .contains("has become invalid");
     for (String sql :
         List.of(
             "SELECT * FROM orders WHERE order_id = 14",
