@@ -70,6 +70,6 @@ final class Stores {
         field -> field.type().isText() ? Set.of(FieldFilter.Operator.EQUALITY, FieldFilter.Operator.PREFIX) : Set.of(FieldFilter.Operator.RANGE)));
     StoreConfig store = Boolean.getBoolean("viewComposite")
         ? new StoreConfig(StoreConfig.EMBEDDED_TYPE, List.of(List.of(getField("payments.status"), getField("payments.amount"))), List.of(), Map.of()) : StoreConfig.EMBEDDED;
-    return new Source(name, views, new Capabilities(filters, Capabilities.createUnrestricted(fields).topKFields(), true, true, Subquery.MAX_IDS, true, Set.of()), false, 1, 1, store);
+    return new Source(name, views, new Capabilities(filters, Capabilities.createUnrestricted(fields).topKFields(), true, true, true, Subquery.MAX_IDS, true, Set.of()), false, 1, 1, store);
   }
 }

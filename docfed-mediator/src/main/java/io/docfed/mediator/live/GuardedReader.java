@@ -1,4 +1,7 @@
 package io.docfed.mediator.live;
+import io.docfed.mediator.read.RowAggregation;
+import java.util.function.Consumer;
+import io.docfed.model.value.Row;
 
 import static java.util.Objects.requireNonNull;
 
@@ -225,6 +228,17 @@ final class GuardedReader implements DocumentReader {
     Set<Field> fields = collectFields(List.of(), aggregates);
     checkSources(filter, fields).checkIds(ids, fields);
     return reader.aggregateDocuments(filter, aggregates, ids);
+  }
+
+  @Override
+  public RowAggregation.Pushdown findPushdown(RowAggregation aggregation) {
+    return reader.findPushdown(aggregation);
+  }
+
+  @Override
+  public void aggregateRows(RowAggregation aggregation, Consumer<Row> sink) {
+    checkAllMatches(aggregation.filter(), collectFields(aggregation.grouping().listFields(), List.of()));
+    reader.aggregateRows(aggregation, sink);
   }
 
   @Override

@@ -1,4 +1,9 @@
 package io.docfed.mediator.query;
+import io.docfed.model.schema.Fragment;
+import io.docfed.planner.rewrite.FilterNormalizer;
+import io.docfed.model.catalog.Federation;
+import java.util.function.Function;
+import io.docfed.mediator.read.RowAggregation;
 
 import com.google.common.collect.Iterators;
 import io.docfed.mediator.operator.GroupTable;
@@ -29,8 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a plan's first grouping from the reader's partial results, so that its rows are never
- * assembled. That needs header fields as its keys, and either aggregates of header fields, or
- * counts, sums and averages over one inner join.
+ * assembled. That needs decomposable aggregates of the headers, or of one inner join.
  */
 final class SourceGrouping {
   private static final Set<AggregateFunction> DECOMPOSABLE_FUNCTIONS =
@@ -42,45 +46,84 @@ final class SourceGrouping {
           AggregateFunction.AVG);
 
   private final Grouping grouping;
-  private final List<Field> keyFields;
 
   /** The grouping's aggregates, with each average replaced by a sum and a count. */
   private final List<Grouping.Aggregate> partials;
 
   private final String operationName;
-  private final Consumer<ItemAggregation.Sink> source;
+
+  /** Passes on tuples of the keys and the partials' inputs. */
+  private final Consumer<Consumer<@Nullable Object[]>> source;
 
   private SourceGrouping(
-      Grouping grouping, String operationName, Consumer<ItemAggregation.Sink> source) {
+      Grouping grouping, String operationName, Consumer<Consumer<@Nullable Object[]>> source) {
     this.grouping = grouping;
-    this.keyFields = listKeyFields(grouping);
     this.partials = listPartials(grouping);
     this.operationName = operationName;
     this.source = source;
   }
 
+  private static SourceGrouping createByHeaderFields(
+      Grouping grouping, String operationName, Consumer<ItemAggregation.Sink> source) {
+    List<Field> keyFields = listKeyFields(grouping);
+    return new SourceGrouping(
+        grouping,
+        operationName,
+        sink -> source.accept((header, values) -> sink.accept(createTuple(keyFields, header, values))));
+  }
+
   /** Returns null if the plan's first grouping needs its rows. */
   static @Nullable SourceGrouping tryCreate(
-      SelectPlan plan, DocumentReader reader, boolean allowPartial) {
+      SelectPlan plan, Fragment header, DocumentReader reader, @Nullable Object[] slots, boolean allowPartial) {
     Expression filter = plan.filter();
-    if (filter == null || plan.groupings().isEmpty()) {
+    ItemJoin join = plan.joins().isEmpty() ? null : plan.joins().getFirst();
+    if (filter == null
+        || plan.groupings().isEmpty()
+        || plan.joins().size() > 1
+        || (join != null && join.outer())) {
       return null;
     }
     Grouping grouping = plan.groupings().getFirst();
+    if (!grouping.aggregates().stream().allMatch(aggregate -> DECOMPOSABLE_FUNCTIONS.contains(aggregate.function()))) {
+      return null;
+    }
+    SourceGrouping byHeaderFields = tryGroupByHeaderFields(filter, join, grouping, reader, allowPartial);
+    // A partial answer needs the rows, to determine which of its groups and values are certain.
+    PushedGrouping pushed =
+        allowPartial || (byHeaderFields != null && join == null && grouping.aggregates().stream().allMatch(Grouping.Aggregate::isRowCount))
+            ? null
+            : PushedGrouping.tryCreate(
+                grouping.keys(),
+                listPartials(grouping),
+                header, join, slots);
+    if (pushed == null) {
+      return byHeaderFields;
+    }
+    RowAggregation aggregation = new RowAggregation(filter, pushed.getRowGrouping());
+    RowAggregation.Pushdown pushdown = reader.findPushdown(aggregation);
+    // A view serves both alike, but the sources add up each document for what it does not cover.
+    if (pushdown == RowAggregation.Pushdown.NONE
+        || (pushdown == RowAggregation.Pushdown.VIEWS && byHeaderFields != null)) {
+      return byHeaderFields;
+    }
+    return new SourceGrouping(
+        grouping,
+        "aggregate rows",
+        sink -> {
+          Function<Row, @Nullable Object[]> converter = pushed.createConverter(slots);
+          reader.aggregateRows(aggregation, group -> sink.accept(converter.apply(group)));
+        });
+  }
+
+  /** Aggregates header fields, or counts and sums each document's items. */
+  private static @Nullable SourceGrouping tryGroupByHeaderFields(
+      Expression filter, @Nullable ItemJoin join, Grouping grouping, DocumentReader reader, boolean allowPartial) {
     if (!grouping.keys().stream().allMatch(key -> key.expression() instanceof HeaderField)
-        || !grouping.aggregates().stream()
-            .allMatch(
-                aggregate ->
-                    !aggregate.distinct()
-                        && DECOMPOSABLE_FUNCTIONS.contains(aggregate.function()))) {
+        || grouping.aggregates().stream().anyMatch(Grouping.Aggregate::distinct)) {
       return null;
     }
-    if (plan.joins().isEmpty()) {
+    if (join == null) {
       return tryAggregateHeaders(filter, grouping, reader, allowPartial);
-    }
-    ItemJoin join = plan.joins().getFirst();
-    if (plan.joins().size() > 1 || join.outer()) {
-      return null;
     }
     ItemAggregation aggregation =
         new ItemAggregation(
@@ -100,8 +143,7 @@ final class SourceGrouping {
                             join.condition(),
                             partial.slot().type()))
                 .toList());
-    return reader.canAggregateItems(aggregation)
-        ? new SourceGrouping(
+    return !aggregation.aggregates().isEmpty() && reader.canAggregateItems(aggregation) ? createByHeaderFields(
             grouping, "aggregate items", sink -> reader.aggregateItems(aggregation, sink))
         : null;
   }
@@ -115,22 +157,20 @@ final class SourceGrouping {
   Iterator<@Nullable Object[]> computeGroups(OperatorContext context) {
     GroupTable table =
         new GroupTable(
-            context,
-            keyFields.size(),
+            context, grouping.keys().size(),
             partials.stream()
                 .map(
                     partial ->
-                        partial.function() == AggregateFunction.COUNT
-                            ? new Grouping.Aggregate(
+                        partial.function() == AggregateFunction.COUNT && !partial.distinct() ? new Grouping.Aggregate(
                                 AggregateFunction.SUM, false, partial.argument(), partial.slot())
                             : partial)
                 .toList());
-    source.accept((header, values) -> table.add(createTuple(header, values)));
+    source.accept(table::add);
     return Iterators.transform(table.finish(), this::combinePartials);
   }
 
   /** Returns whether a view can compute the aggregate on the type's stored values. */
-  private static boolean acceptsStoredValues(AggregateFunction function, DataType type) {
+  static boolean acceptsStoredValues(AggregateFunction function, DataType type) {
     return function == AggregateFunction.SUM
         ? type.isExactNumeric()
         : function == AggregateFunction.COUNT || !type.isStructured();
@@ -153,9 +193,7 @@ final class SourceGrouping {
     HeaderAggregation aggregation =
         new HeaderAggregation(filter, listKeyFields(grouping), aggregates);
     boolean isCount = grouping.aggregates().stream().allMatch(Grouping.Aggregate::isRowCount);
-    return new SourceGrouping(
-        grouping,
-        isCount ? "count" : "aggregate headers",
+    return createByHeaderFields(grouping, isCount ? "count" : "aggregate headers",
         sink -> {
           if (isCount && grouping.keys().isEmpty()) {
             Object[] counts = new Object[aggregates.size()];
@@ -181,13 +219,13 @@ final class SourceGrouping {
       Expression argument = aggregate.argument();
       Parameter count = new Parameter(aggregate.slot().index(), DataType.BIGINT);
       partials.add(
-          new Grouping.Aggregate(AggregateFunction.SUM, false, argument, aggregate.slot()));
-      partials.add(new Grouping.Aggregate(AggregateFunction.COUNT, false, argument, count));
+          new Grouping.Aggregate(AggregateFunction.SUM, aggregate.distinct(), argument, aggregate.slot()));
+      partials.add(new Grouping.Aggregate(AggregateFunction.COUNT, aggregate.distinct(), argument, count));
     }
     return partials;
   }
 
-  private @Nullable Object[] createTuple(Row header, @Nullable Object[] values) {
+  private static @Nullable Object[] createTuple(List<Field> keyFields, Row header, @Nullable Object[] values) {
     @Nullable Object[] tuple = new Object[keyFields.size() + values.length];
     for (int i = 0; i < keyFields.size(); i++) {
       tuple[i] = keyFields.get(i).type().toSqlValue(header.get(keyFields.get(i)));
@@ -198,8 +236,8 @@ final class SourceGrouping {
 
   private @Nullable Object[] combinePartials(@Nullable Object[] totals) {
     @Nullable Object[] group = Arrays.copyOf(totals, grouping.getSlots().size());
-    int totalIndex = keyFields.size();
-    int groupIndex = keyFields.size();
+    int totalIndex = grouping.keys().size();
+int groupIndex = totalIndex;
     for (Grouping.Aggregate aggregate : grouping.aggregates()) {
       Object total = totals[totalIndex++];
       group[groupIndex++] =

@@ -1,4 +1,6 @@
 package io.docfed.mediator.read;
+import java.util.function.Consumer;
+import io.docfed.model.value.Row;
 
 import io.docfed.model.catalog.Source;
 import io.docfed.model.expression.Expression;
@@ -42,6 +44,16 @@ public interface DocumentReader {
 
   /** Computes an aggregation for which {@link #canAggregateItems} is true. */
   void aggregateItems(ItemAggregation aggregation, ItemAggregation.Sink sink);
+
+  /** Returns what would compute the aggregation. */
+  default RowAggregation.Pushdown findPushdown(RowAggregation aggregation) {
+    return RowAggregation.Pushdown.NONE;
+  }
+
+  /** Passes on partial groups, in which a key may repeat. The aggregation must have a pushdown. */
+  default void aggregateRows(RowAggregation aggregation, Consumer<Row> sink) {
+    throw new UnsupportedOperationException("no pushdown of " + aggregation.grouping());
+  }
 
   /**
    * Returns whether the sources compute an aggregate for each document that matches the filter.

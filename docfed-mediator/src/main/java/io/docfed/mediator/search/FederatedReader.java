@@ -1,4 +1,7 @@
 package io.docfed.mediator.search;
+import io.docfed.mediator.read.RowAggregation;
+import java.util.function.Consumer;
+import io.docfed.model.value.Row;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -162,6 +165,33 @@ final class FederatedReader implements DocumentReader {
     } else {
       views.aggregateItems(aggregation, condition, sink);
     }
+  }
+
+  @Override
+  public RowAggregation.Pushdown findPushdown(RowAggregation aggregation) {
+    Condition condition = normalize(aggregation.filter());
+    ViewAccess.Session session = findViews(aggregation);
+    return sources.canGroupRows(aggregation.grouping(), condition)
+        ? RowAggregation.Pushdown.SOURCES
+        : session != null && session.holdsRows(aggregation.grouping(), condition)
+            ? RowAggregation.Pushdown.VIEWS
+            : RowAggregation.Pushdown.NONE;
+  }
+
+  @Override
+  public void aggregateRows(RowAggregation aggregation, Consumer<Row> sink) {
+    Condition condition = normalize(aggregation.filter());
+    ViewAccess.Session session = findViews(aggregation);
+    if (session == null) {
+      sources.aggregateRows(aggregation, condition, sink);
+    } else {
+      session.aggregateRows(aggregation, condition, sink);
+    }
+  }
+
+  private ViewAccess.@Nullable Session findViews(RowAggregation aggregation) {
+    List<Field> headerFields = aggregation.grouping().listFields().stream().filter(Field::isHeaderField).toList();
+    return dependsOnVersionFloor(listReads(aggregation.filter(), headerFields)) ? null : views;
   }
 
   @Override

@@ -1,4 +1,8 @@
 package io.docfed.mediator.search;
+import io.docfed.model.subquery.RowGrouping;
+import io.docfed.mediator.read.RowAggregation;
+import java.util.function.Consumer;
+import io.docfed.model.value.Row;
 
 import com.google.common.collect.Lists;
 import io.docfed.mediator.fetch.BindJoin;
@@ -140,6 +144,16 @@ public final class FederatedSearch implements DocumentSearch {
   public void aggregateItems(
       ItemAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
     new ItemAggregator(aggregation, condition, sink).aggregate(context);
+  }
+
+  /** Returns whether the sources compute the grouping themselves. */
+  boolean canGroupRows(RowGrouping grouping, Condition condition) {
+    return RowAggregator.findGroupingSources(grouping, condition, context) != null;
+  }
+
+  /** See {@link io.docfed.mediator.read.DocumentReader#aggregateRows}. */
+  public void aggregateRows(RowAggregation aggregation, Condition condition, Consumer<Row> sink) {
+    new RowAggregator(aggregation, sink, context).aggregate(condition);
   }
 
   @Override

@@ -1,4 +1,7 @@
 package io.docfed.mediator.search;
+import io.docfed.model.subquery.RowGrouping;
+import io.docfed.mediator.read.RowAggregation;
+import java.util.function.Consumer;
 
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.RowCopies;
@@ -32,6 +35,12 @@ public interface ViewAccess {
   interface Session extends DocumentSearch {
     /** Returns the views from which to fetch documents that satisfy the condition. */
     RowCopies getCopies(Condition condition);
+
+    /** Returns whether a view holds what the grouping reads of the condition's matches. */
+    boolean holdsRows(RowGrouping grouping, Condition condition);
+
+    /** See {@link FederatedSearch#aggregateRows}. */
+    void aggregateRows(RowAggregation aggregation, Condition condition, Consumer<Row> sink);
 
     /** See {@link FederatedSearch#aggregateItems}. */
     void aggregateItems(

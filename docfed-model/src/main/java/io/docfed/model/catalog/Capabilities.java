@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
  * @param topKFields required, non-text header fields with a range filter, which a find may order by
  * @param count whether it counts documents
  * @param aggregates whether it counts and sums items for each document
+ * @param groups whether it answers {@link Subquery.Aggregate}
  * @param maxBoundIds the most ids in one subquery, at most {@link Subquery#MAX_IDS}
  * @param scan whether it answers without a binding. If false, a subquery needs an id set or a
  *     filter on one of bindingFields
@@ -24,27 +25,24 @@ public record Capabilities(
     Map<Field, Set<FieldFilter.Operator>> filters,
     Set<Field> topKFields,
     boolean count,
-    boolean aggregates,
+    boolean aggregates, boolean groups,
     int maxBoundIds,
     boolean scan,
     Set<Field> bindingFields) {
-  /** Returns the capabilities of a source that declares none: all but text filters. */
+  /** Returns the capabilities of a source that declares none: all but text filters and groups. */
   public static Capabilities createDefault(Collection<Field> fields) {
     return create(
         fields,
         Set.of(
-            FieldFilter.Operator.EQUALITY,
-            FieldFilter.Operator.RANGE,
-            FieldFilter.Operator.PREFIX));
+            FieldFilter.Operator.EQUALITY, FieldFilter.Operator.RANGE, FieldFilter.Operator.PREFIX), false);
   }
 
   /** Returns the capabilities that accept every subquery on the fields. */
   public static Capabilities createUnrestricted(Collection<Field> fields) {
-    return create(fields, Set.of(FieldFilter.Operator.values()));
+    return create(fields, Set.of(FieldFilter.Operator.values()), true);
   }
 
-  private static Capabilities create(
-      Collection<Field> fields, Set<FieldFilter.Operator> operators) {
+  private static Capabilities create(Collection<Field> fields, Set<FieldFilter.Operator> operators, boolean groups) {
     return new Capabilities(
         fields.stream().collect(Collectors.toUnmodifiableMap(field -> field, _ -> operators)),
         fields.stream()
@@ -52,9 +50,7 @@ public record Capabilities(
                 field ->
                     field.isHeaderField() && !field.nullable() && !field.type().isStoredAsText())
             .collect(Collectors.toUnmodifiableSet()),
-        true,
-        true,
-        Subquery.MAX_IDS,
+        true, true, groups, Subquery.MAX_IDS,
         true,
         Set.of());
   }
@@ -80,7 +76,7 @@ public record Capabilities(
         && topKFields.containsAll(other.topKFields)
         && (count || !other.count)
         && (aggregates || !other.aggregates)
-        && maxBoundIds >= other.maxBoundIds
+        && (groups || !other.groups) && maxBoundIds >= other.maxBoundIds
         && (scan || (!other.scan && bindingFields.containsAll(other.bindingFields)));
   }
 }

@@ -85,16 +85,8 @@ final class SourceReader {
     StoreConfig store =
         find("store").map(node -> readStore(node, names)).orElse(StoreConfig.EMBEDDED);
     CaptureConfig capture = readCapture(mode, store);
-    Optional<ConfigNode> textFields = find("capabilities").flatMap(node -> node.find("text"));
-    if (textFields.isPresent()
-        && capture == null
-        && !store.type().equals(StoreConfig.EMBEDDED_TYPE)) {
-      throw textFields
-          .get()
-          .createError(
-              "the text capability needs an embedded store or a live source, and this store is "
-                  + store.type()
-                  + "; list the fields under text_indexes of a materialized view instead");
+    if (capture == null && !store.type().equals(StoreConfig.EMBEDDED_TYPE)) {
+      find("capabilities").ifPresent(node -> checkExternalCapabilities(node, store));
     }
     Source source =
         new Source(
@@ -120,6 +112,14 @@ final class SourceReader {
                 source.withPlacement(
                     ShardRangeReader.readRanges(node, schema, source), source.replicaCount()))
         .orElse(source);
+  }
+
+  private static void checkExternalCapabilities(ConfigNode node, StoreConfig store) {
+    if (!node.getList("text").isEmpty() || node.find("groups").map(ConfigNode::asBoolean).orElse(false)) {
+      throw node.createError(
+          "the capabilities text and groups need an embedded store or a live source, and this store is "
+              + store.type() + "; use a materialized view instead");
+    }
   }
 
   boolean allowsCopies() {
@@ -186,8 +186,7 @@ final class SourceReader {
         "text",
         "top_k",
         "count",
-        "aggregates",
-        "max_bound_ids",
+        "aggregates", "groups", "max_bound_ids",
         "required_binding");
     Map<Field, Set<FieldFilter.Operator>> filters = new LinkedHashMap<>();
     for (FieldFilter.Operator operator : FieldFilter.Operator.values()) {
@@ -230,7 +229,7 @@ final class SourceReader {
         filters,
         topKFields,
         node.find("count").map(ConfigNode::asBoolean).orElse(false),
-        node.find("aggregates").map(ConfigNode::asBoolean).orElse(false),
+        node.find("aggregates").map(ConfigNode::asBoolean).orElse(false), node.find("groups").map(ConfigNode::asBoolean).orElse(false),
         node.find("max_bound_ids")
             .map(limit -> limit.asInt(1, Subquery.MAX_IDS))
             .orElse(Subquery.MAX_IDS),

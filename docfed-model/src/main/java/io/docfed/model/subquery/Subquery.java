@@ -15,7 +15,8 @@ public sealed interface Subquery<R> {
   static boolean readsVersion(Subquery<?> subquery) {
     return switch (subquery) {
       case Find find -> find.outputs().contains(new Output.HeaderValue(Schema.VERSION_FIELD));
-      case Fetch fetch ->
+      case Aggregate aggregate -> aggregate.grouping().listFields().contains(Schema.VERSION_FIELD);
+case Fetch fetch ->
           fetch.projections().stream()
               .anyMatch(projection -> projection.fields().contains(Schema.VERSION_FIELD));
       default -> false;
@@ -71,6 +72,12 @@ public sealed interface Subquery<R> {
 
   /** Returns the number of documents in the selection. Needs the count capability. */
   record Count(Selection selection) implements Subquery<Long> {}
+
+  /**
+   * Returns the partial groups of the selection's rows, unless several of them take more than
+   * maxBytes. Needs the groups capability.
+   */
+  record Aggregate(Selection selection, RowGrouping grouping, int maxBytes) implements Subquery<AggregateResult> {}
 
   /**
    * Returns a range that contains every id of the selection. It may be wider, and must be cheap.

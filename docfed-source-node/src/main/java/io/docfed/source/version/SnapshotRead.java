@@ -1,4 +1,7 @@
 package io.docfed.source.version;
+import io.docfed.model.subquery.GroupTotals;
+import io.docfed.model.subquery.RowGrouping;
+import io.docfed.model.subquery.AggregateResult;
 
 import com.google.common.collect.Iterators;
 import io.docfed.model.catalog.FragmentView;
@@ -177,6 +180,39 @@ final class SnapshotRead {
     }
   }
 
+  /**
+   * A group cannot be corrected for a document afterwards. So the changed ones are listed once the
+   * store has chosen the state that it reads, which then holds no later change.
+   */
+  AggregateResult aggregate(Subquery.Aggregate aggregate) {
+    List<IdList> changedIds = new ArrayList<>(1);
+    AggregateResult stored =
+        store.aggregate(
+            aggregate,
+            () -> {
+              changedIds.add(changed.refresh());
+              return exclude(changedIds.getFirst());
+            });
+    if (stored.hasOverflowed() || changedIds.getFirst().isEmpty()) {
+      return stored;
+    }
+    RowGrouping grouping = aggregate.grouping();
+    boolean readsHeader = grouping.listFields().stream().anyMatch(Field::isHeaderField);
+    GroupTotals totals = new GroupTotals(grouping, aggregate.maxBytes());
+    stored.groups().forEach(totals::add);
+    for (DocumentId id : selectMatches(aggregate.selection(), changedIds.getFirst())) {
+      Row header =
+          readsHeader
+              ? Iterators.getNext(readRows(id, Atom.of(source.views().getFirst().fragment()), null), null)
+              : Row.of();
+      Iterator<Row> rows = readRows(id, grouping.rows(), null);
+      while (header != null && !totals.hasOverflowed() && rows.hasNext()) {
+        totals.add(grouping.createPartialGroup(header, rows.next()));
+      }
+    }
+    return totals.getResult();
+  }
+
   IdRange getBounds(Selection selection) {
     changed.refresh();
     IdList affectedIds = changed.findAffected(selection.atoms(), null, options.prefilter());
@@ -276,7 +312,8 @@ final class SnapshotRead {
   /** A partition hides the remaining items as soon as a large commit has deleted their header. */
   private Iterator<Row> readRows(DocumentId id, Atom atom, @Nullable Object afterKey) {
     FragmentView view = source.getView(atom.fragment());
-    RowProjection projection = new RowProjection(atom, view.fields(), Integer.MAX_VALUE);
+    // A view's header has more fields than the global one, on which the atom may be.
+    RowProjection projection = new RowProjection(new Atom(view.fragment(), atom.filters()), view.fields(), Integer.MAX_VALUE);
     Iterator<Row> rows =
         new PatchedRows(store, changed, options.withHiddenRows(), id, projection, afterKey);
     return options.includesHiddenRows() ? rows : Iterators.filter(rows, view::selects);

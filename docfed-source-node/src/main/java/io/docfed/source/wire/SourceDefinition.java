@@ -40,7 +40,9 @@ public record SourceDefinition(Schema schema, Source source) {
   private static final int SCALAR_TAG = 0;
   private static final int NULL_TAG = 1;
   private static final int LIST_TAG = 2;
-  private static final int MAP_TAG = 3;
+  private static final int AGGREGATES_FLAG = 1;
+private static final int GROUPS_FLAG = 2;
+private static final int MAP_TAG = 3;
 
   public static SourceDefinition of(Schema schema, Source source) {
     // The encoding omits the other settings, and spells every scalar option as text.
@@ -199,7 +201,7 @@ public record SourceDefinition(Schema schema, Source source) {
             });
     Codecs.writeList(output, capabilities.topKFields(), SourceDefinition::writeField);
     output.writeBoolean(capabilities.count());
-    output.writeBoolean(capabilities.aggregates());
+    output.writeByte((capabilities.aggregates() ? AGGREGATES_FLAG : 0) | (capabilities.groups() ? GROUPS_FLAG : 0));
     output.writeVarLong(capabilities.maxBoundIds());
     output.writeBoolean(capabilities.scan());
     Codecs.writeList(output, capabilities.bindingFields(), SourceDefinition::writeField);
@@ -215,11 +217,10 @@ public record SourceDefinition(Schema schema, Source source) {
           Set.copyOf(
               Codecs.readList(input, _ -> FieldFilter.Operator.valueOf(input.readString()))));
     }
-    return new Capabilities(
-        filters,
-        Set.copyOf(Codecs.readList(input, fieldReader)),
-        input.readBoolean(),
-        input.readBoolean(),
+    Set<Field> topKFields = Set.copyOf(Codecs.readList(input, fieldReader));
+    boolean count = input.readBoolean();
+    int flags = input.readByte();
+    return new Capabilities(filters, topKFields, count, (flags & AGGREGATES_FLAG) != 0, (flags & GROUPS_FLAG) != 0,
         input.readVarInt(),
         input.readBoolean(),
         Set.copyOf(Codecs.readList(input, fieldReader)));

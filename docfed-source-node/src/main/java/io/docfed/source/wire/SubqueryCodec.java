@@ -1,4 +1,9 @@
 package io.docfed.source.wire;
+import java.util.Objects;
+import io.docfed.model.expression.AggregateFunction;
+import io.docfed.model.subquery.RowGrouping;
+import io.docfed.model.subquery.AggregateResult;
+import io.docfed.model.expression.TextPattern;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -42,6 +47,7 @@ public final class SubqueryCodec {
   private static final int STATISTICS = 4;
   private static final int FIND_ANY = 5;
   private static final int FETCH_CHUNK = 6;
+private static final int AGGREGATE = 7;
   private static final int HEADER_VALUE = 0;
   private static final int ITEM_COUNT = 1;
   private static final int ITEM_SUM = 2;
@@ -104,6 +110,12 @@ public final class SubqueryCodec {
         output.writeByte(COUNT);
         writeSelection(output, selection);
       }
+      case Subquery.Aggregate(Selection selection, RowGrouping grouping, int maxBytes) -> {
+        output.writeByte(AGGREGATE);
+        writeSelection(output, selection);
+        writeGrouping(output, grouping);
+        output.writeVarLong(maxBytes);
+      }
       case Subquery.Bounds(Selection selection) -> {
         output.writeByte(BOUNDS);
         writeSelection(output, selection);
@@ -163,7 +175,25 @@ public final class SubqueryCodec {
     }
   }
 
-  public static void writeOutput(ByteWriter output, Output value) {
+  public static void writeGrouping(ByteWriter output, RowGrouping grouping) {
+    writeAtom(output, grouping.rows());
+    writeList(output, grouping.keyFields(), SubqueryCodec::writeGroupedField);
+    writeList(output, grouping.measures(), (_, measure) -> {
+      output.writeString(measure.function().name());
+      output.writeBoolean(measure.field() != null);
+      if (measure.field() != null) {
+        writeGroupedField(output, measure.field());
+      }
+    });
+writeList(output, grouping.dayFields(), SubqueryCodec::writeGroupedField);
+  }
+
+  private static void writeGroupedField(ByteWriter output, Field field) {
+    output.writeBoolean(field.isHeaderField());
+    output.writeVarLong(field.index());
+  }
+
+  private static void writeOutput(ByteWriter output, Output value) {
     switch (value) {
       case Output.HeaderValue(Field field) -> {
         output.writeByte(HEADER_VALUE);
@@ -197,9 +227,9 @@ public final class SubqueryCodec {
     return new SubqueryCodec(schema, input).readNextAtom();
   }
 
-  /** Reads what {@link #writeOutput} wrote, with the checks of {@link #read}. */
-  public static Output readOutput(Schema schema, ByteReader input) {
-    return new SubqueryCodec(schema, input).readNextOutput();
+  /** Reads what {@link #writeGrouping} wrote, with the checks of {@link #read}. */
+  public static RowGrouping readGrouping(Schema schema, ByteReader input) {
+    return new SubqueryCodec(schema, input).readNextGrouping();
   }
 
   private Subquery<?> readSubquery() {
@@ -220,7 +250,8 @@ public final class SubqueryCodec {
               readList(() -> readList(this::readNextAtom)),
               input.readBoolean(),
               input.readVarInt());
-      case COUNT -> new Subquery.Count(readSelection());
+      case AGGREGATE -> new Subquery.Aggregate(readSelection(), readNextGrouping(), input.readVarInt());
+case COUNT -> new Subquery.Count(readSelection());
       case BOUNDS -> new Subquery.Bounds(readSelection());
       case STATISTICS -> new Subquery.Statistics(input.readVarInt());
       default -> throw new IllegalArgumentException("unknown subquery tag " + tag);
@@ -293,6 +324,18 @@ public final class SubqueryCodec {
     };
   }
 
+  private RowGrouping readNextGrouping() {
+    Atom rows = readNextAtom();
+    return new RowGrouping(
+        rows,
+        readList(() -> readGroupedField(rows)),
+        readList(() -> new RowGrouping.Measure(AggregateFunction.valueOf(input.readString()), input.readBoolean() ? readGroupedField(rows) : null)), readList(() -> readGroupedField(rows)));
+  }
+
+  private Field readGroupedField(Atom rows) {
+    return readField(input.readBoolean() ? schema.getHeader() : rows.fragment());
+  }
+
   private Output readNextOutput() {
     int tag = input.readByte();
     if (tag == HEADER_VALUE) {
@@ -343,7 +386,8 @@ public final class SubqueryCodec {
         return fetched.encodeWithSuffix(output);
       }
       case FetchChunkResult chunk -> chunk.write(output);
-      case Long count -> output.writeVarLong(count);
+      case AggregateResult groups -> groups.write(output);
+case Long count -> output.writeVarLong(count);
       case IdRange bounds -> bounds.write(output);
       case StatisticsResult statistics -> statistics.write(output);
       default -> throw new IllegalArgumentException("not a subquery result: " + result.getClass());
@@ -368,7 +412,8 @@ public final class SubqueryCodec {
           case Subquery.Find _, Subquery.FindAny _ -> FindResult.read(input);
           case Subquery.FetchChunk _ -> FetchChunkResult.read(input);
           case Subquery.Fetch _ -> FetchResult.read(input);
-          case Subquery.Count _ -> input.readVarLong();
+          case Subquery.Aggregate _ -> AggregateResult.read(input);
+case Subquery.Count _ -> input.readVarLong();
           case Subquery.Bounds _ -> IdRange.read(input);
           case Subquery.Statistics _ -> StatisticsResult.read(input);
         };

@@ -1,4 +1,6 @@
 package io.docfed.source.store;
+import java.util.function.Supplier;
+import io.docfed.model.subquery.AggregateResult;
 
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;
@@ -24,6 +26,14 @@ public interface StoreReader extends AutoCloseable {
   FetchResult fetch(Subquery.Fetch fetch, ReadOptions options);
 
   long count(Selection selection, ReadOptions options);
+
+  /**
+   * Only the embedded store implements this. It reads one state, and calls optionsSupplier once,
+   * after it has chosen that state.
+   */
+  default AggregateResult aggregate(Subquery.Aggregate aggregate, Supplier<ReadOptions> optionsSupplier) {
+    throw new UnsupportedOperationException("this store cannot compute " + aggregate.grouping());
+  }
 
   /** Returns a cheap range that contains every id of the selection. */
   default IdRange getBounds(Selection selection, ReadOptions options) {

@@ -1,4 +1,8 @@
 package io.docfed.store.embedded;
+import io.docfed.store.embedded.search.Aggregator;
+import java.util.function.Supplier;
+import io.docfed.model.subquery.AggregateResult;
+import io.docfed.model.expression.WorkMeter;
 
 import com.google.common.annotations.VisibleForTesting;
 import io.docfed.model.change.DocumentChange;
@@ -118,6 +122,11 @@ final class EmbeddedStore implements Store {
   @Override
   public long count(Selection selection, ReadOptions options) {
     return runRead(options, (state, context) -> new Searcher(state, selection, context).count());
+  }
+
+  @Override
+  public AggregateResult aggregate(Subquery.Aggregate aggregate, Supplier<ReadOptions> optionsSupplier) {
+    return runRead(optionsSupplier, (state, context) -> new Aggregator(state, aggregate, context).aggregate());
   }
 
   @Override
@@ -282,16 +291,15 @@ final class EmbeddedStore implements Store {
   }
 
   private <T> T runRead(ReadOptions options, BiFunction<StoreState, ReadContext, T> reader) {
+    return runRead(() -> options, reader);
+  }
+
+  private <T> T runRead(Supplier<ReadOptions> optionsSupplier, BiFunction<StoreState, ReadContext, T> reader) {
     scrubber.verifyChecksums();
     try (StateHolder.Lease lease = holder.acquire()) {
-      // The meter ends a text filter at the deadline.
-      return WorkMeter.getCurrent(options.deadline())
-          .runMetered(
-              () ->
-                  directory
-                      .validator()
-                      .runRead(
-                          () -> reader.apply(lease.state(), new ReadContext(options, prefetcher))));
+      ReadOptions options = optionsSupplier.get();
+// The meter ends a text filter at the deadline.
+return WorkMeter.getCurrent(options.deadline()).runMetered(() -> directory.validator().runRead(() -> reader.apply(lease.state(), new ReadContext(options, prefetcher))));
     }
   }
 }

@@ -1,4 +1,14 @@
 package io.docfed.systemtests.conformance;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.docfed.systemtests.fixture.ApiClient;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
- * Compares searches with PostgreSQL on enough documents that segments have indexes. The properties
+ * Compares searches and groupings with PostgreSQL on enough documents that segments have indexes. The properties
  * conformance.seed and conformance.count choose other or more statements.
  */
 class IndexConformanceTest {
@@ -32,13 +42,15 @@ class IndexConformanceTest {
       "SELECT dossier_id FROM dossiers d WHERE carrier = 'C1' AND status = 'HELD' AND EXISTS (SELECT 1 FROM d.line_items WHERE to_tsvector('simple', description) @@ plainto_tsquery('simple', 'steel'))";
   private static ComparedSystems systems;
 
-  /** The tariff office and the labs index their texts, and the ports do not. */
+  /** The tariff office and the labs index their texts, and the ports do not. All but the treasury group rows. */
   @BeforeAll
   static void startBothSystems() throws Exception {
     ObjectNode federation = new CustomsConfig(3).toTree();
     federation.withArray("/sources/tariff/capabilities/text").add("description");
     federation.withArray("/sources/tariff/capabilities/required_binding").add("description");
     federation.withArray("/sources/lab/capabilities/text").add("findings");
+    Stream.of("/sources/tariff", "/sources/lab", "/templates/port")
+        .forEach(source -> federation.withObject(source + "/capabilities").put("groups", true));
     federation
         .withObjectProperty("materialized_views")
         .set(
@@ -64,6 +76,58 @@ class IndexConformanceTest {
   }
 
   @Test
+  void groupingsGiveTheSameRows() throws SQLException {
+    compareStatements(GroupingGenerator::generate);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, texts", "false, tariff"})
+  void storeGroupsTheItems(boolean usesViews, String storeName) {
+    String sql = "EXPLAIN ANALYZE SELECT left(hs_code, 2), sum(duty) FILTER (WHERE origin_country = 'CN') FROM line_items GROUP BY 1";
+    ApiResponse plan = systems.getClient(0, VIEW_SESSION).sendQuery(ApiClient.createQuery(sql).put("use_views", usesViews));
+
+    assertThat(plan.getColumn("QUERY PLAN"))
+        .anyMatch(line -> line.contains(storeName + ": aggregate "))
+        .noneMatch(line -> line.contains(": fetch line_items"));
+  }
+
+  @Test
+  void amendmentsDoNotChangeTheAnswersAtAnEarlierSnapshot() throws Exception {
+    Map<GeneratedStatement, List<List<String>>> answers = new LinkedHashMap<>();
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + STATEMENT_COUNT / 3; seed++) {
+      GeneratedStatement statement = seed % 3 == 0 ? SEARCHES.generate(seed) : GroupingGenerator.generate(seed);
+      answers.put(statement, systems.queryPostgres(statement.postgresSql(), VIEW_SESSION));
+    }
+    ApiClient client = systems.getClient(0, VIEW_SESSION);
+    long snapshot = client.sendQuery(WORD_SEARCH).requireSuccess().get("snapshot").asLong();
+    AtomicBoolean isReading = new AtomicBoolean(true);
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> writer =
+          executor.submit(
+              () -> {
+                for (long seed = 1000; isReading.get(); seed++) {
+                  amendBothSystems(seed);
+                }
+                return null;
+              });
+      try {
+        answers.forEach(
+            (statement, expected) -> {
+              for (boolean usesViews : List.of(true, false)) {
+                ObjectNode request = ComparedSystems.createRequest(statement, DOCUMENT_COUNT, new Session("UTC", usesViews, false));
+                assertThat(ComparedSystems.formatPages(client.fetchAllPages(request.put("snapshot", snapshot))))
+                    .as("%s, use_views %s", statement.docfedSql(), usesViews)
+                    .isEqualTo(expected);
+              }
+            });
+      } finally {
+        isReading.set(false);
+      }
+      writer.get();
+    }
+  }
+
+  @Test
   void viewWithTheIndexIsPreferred() throws SQLException {
     try (Connection docfed = systems.connectToDocfed(VIEW_SESSION)) {
       for (String sql :
@@ -83,7 +147,7 @@ class IndexConformanceTest {
     try {
       int completeCount = 0;
       for (long seed = FIRST_SEED; seed < FIRST_SEED + STATEMENT_COUNT / 4; seed++) {
-        GeneratedStatement statement = SEARCHES.generate(seed);
+        GeneratedStatement statement = seed % 2 == 0 ? SEARCHES.generate(seed) : GroupingGenerator.generate(seed);
         Session session = createSession(seed);
         ApiResponse answer =
             systems

@@ -1,16 +1,25 @@
 package io.docfed.view.query;
 
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.GroupTotals;
+import io.docfed.model.subquery.RowGrouping;
 import io.docfed.model.value.Row;
 import io.docfed.rpc.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the partial aggregates of one call into a response of bounded size. Thread-safe. */
+/** Merges the partial groups of one call into a response of bounded size. Thread-safe. */
 final class GroupCollector {
-  /** Beyond this size of the result, the remaining ranges are left to another call. */
-  private static final int TARGET_BYTES = 1 << 20;
+  /**
+   * Beyond this size of the result, the remaining ranges are left to another call. Every core may
+   * hold groups of this size, at several times as many bytes of heap.
+   */
+  static final int TARGET_BYTES =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 256 / Runtime.getRuntime().availableProcessors(),
+          1 << 20,
+          4 << 20);
 
   /**
    * Each thread can reach {@link #TARGET_BYTES} before it sees another's totals. Totals that would
@@ -18,34 +27,36 @@ final class GroupCollector {
    */
   private static final int MAX_BYTES = Transport.MAX_PAYLOAD_BYTES / 2;
 
-  private final List<Row> rows = new ArrayList<>();
+  private final GroupTotals merged;
   private final List<IdRange> pendingRanges = new ArrayList<>();
-  private long byteCount;
 
-  /** Returns whether a thread that has computed totals so far should read more documents. */
-  synchronized boolean hasCapacity(GroupTotals totals) {
-    return byteCount + totals.estimateBytes() < TARGET_BYTES;
+  GroupCollector(RowGrouping grouping) {
+    merged = new GroupTotals(grouping, Long.MAX_VALUE);
+  }
+
+  /** Returns whether a thread that holds groups of byteCount should read more documents. */
+  synchronized boolean hasCapacity(long byteCount) {
+    return merged.estimateBytes() + byteCount < TARGET_BYTES;
   }
 
   /**
-   * Adds the totals of one slice.
+   * Adds the groups of one slice.
    *
-   * @param unreadRange the part of sliceRange that totals omit, or null if there is none
+   * @param unreadRange the part of sliceRange that the groups omit, or null if there is none
    */
-  synchronized void addSlice(
-      IdRange sliceRange, GroupTotals totals, @Nullable IdRange unreadRange) {
-    if (!rows.isEmpty() && byteCount + totals.estimateBytes() > MAX_BYTES) {
+  synchronized void addSlice(IdRange sliceRange, List<Row> groups, @Nullable IdRange unreadRange) {
+    long byteCount = groups.stream().mapToLong(GroupTotals::estimateBytes).sum();
+    if (merged.estimateBytes() > 0 && merged.estimateBytes() + byteCount > MAX_BYTES) {
       pendingRanges.add(sliceRange);
       return;
     }
-    rows.addAll(totals.toRows());
-    byteCount += totals.estimateBytes();
+    groups.forEach(merged::add);
     if (unreadRange != null && !unreadRange.isEmpty()) {
       pendingRanges.add(unreadRange);
     }
   }
 
   synchronized ViewOperation.Groups getGroups() {
-    return new ViewOperation.Groups(rows, pendingRanges);
+    return new ViewOperation.Groups(merged.getResult().groups(), pendingRanges);
   }
 }

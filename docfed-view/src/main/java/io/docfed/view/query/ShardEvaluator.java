@@ -1,4 +1,5 @@
 package io.docfed.view.query;
+import io.docfed.model.subquery.RowGrouping;
 
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.catalog.Federation;
@@ -32,7 +33,7 @@ final class ShardEvaluator {
     this.reader = reader;
     federation
         .getMaterializedViews()
-        .forEach(view -> federationsByView.put(view.name(), new SliceFederation(federation, view)));
+        .forEach(view -> federationsByView.put(view.name(), new SliceFederation(view)));
   }
 
   /** See {@link SliceVisitor} for the checkpoint. */
@@ -62,14 +63,13 @@ final class ShardEvaluator {
             case ViewOperation.Aggregate(
                     Condition condition,
                     ViewRowFilter rowFilter,
-                    ViewGrouping grouping) -> {
+                    RowGrouping grouping) -> {
               SliceAggregation aggregation =
                   new SliceAggregation(
-                      federation,
                       new SliceSearch(federation, condition, rowFilter, context),
                       grouping,
                       visitor);
-              visitor.visitAll(aggregation);
+              visitor.visitAllInParallel(aggregation);
               yield aggregation.getGroups();
             }
             case ViewOperation.Fetch(Subquery.Fetch fetch) -> fetchRows(fetch, visitor);

@@ -214,7 +214,7 @@ final class ShardedSearch implements PagedSearch {
               range ->
                   new ViewOperation.Aggregate(
                       dropIdsOutside(restricted, range), rowFilter, request.grouping()))) {
-        GroupTotals.report(request.grouping(), response.result().rows(), request.sink());
+        response.result().rows().forEach(request.sink());
         List<IdRange> pending = UncoveredIds.joinAdjacent(response.result().pendingRanges());
         pendingRanges.addAll(pending);
         // The call for a pending range reports the uncovered ids in it again.

@@ -43,17 +43,10 @@ final class SliceFederation {
 
   private final Source source;
   private final Federation federation;
-  private final Set<Field> enumeratedFields;
+  
   private final RangeNarrower narrower = new RangeNarrower();
 
-  SliceFederation(Federation global, MaterializedView view) {
-    enumeratedFields =
-        global.getPartitioningFields().stream()
-            .filter(
-                field ->
-                    global.getGroup(field).sources().stream()
-                        .allMatch(partition -> listsValues(partition, field)))
-            .collect(Collectors.toUnmodifiableSet());
+  SliceFederation( MaterializedView view) {
     Source stored = view.source();
     List<Field> fields = stored.views().stream().flatMap(part -> part.fields().stream()).toList();
     source =
@@ -66,16 +59,6 @@ final class SliceFederation {
             1,
             stored.store());
     federation = new Federation(view.schema(), List.of(source));
-  }
-
-  private static boolean listsValues(Source partition, Field field) {
-    return partition.getHeaderSelection().stream()
-        .anyMatch(filter -> filter instanceof FieldFilter.In && filter.field().equals(field));
-  }
-
-  /** Returns whether the header field is a number, or one of the values that partitions list. */
-  boolean hasShortValues(Field field) {
-    return !field.type().isStoredAsText() || enumeratedFields.contains(field);
   }
 
   Fragment getHeader() {

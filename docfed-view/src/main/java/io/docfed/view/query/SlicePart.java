@@ -16,10 +16,14 @@ import org.jspecify.annotations.Nullable;
 record SlicePart(PinnedSlice slice, IdRange range) implements PinnedSlice {
   private static final int DOCUMENTS_PER_PART = 1 << 19;
 
-  /** Returns ascending parts that cover the slice's range. Text ids are not divided. */
   static List<PinnedSlice> split(PinnedSlice slice) {
+    return split(slice, DOCUMENTS_PER_PART);
+  }
+
+  /** Returns ascending parts that cover the slice's range. Text ids are not divided. */
+  static List<PinnedSlice> split(PinnedSlice slice, long documentsPerPart) {
     SourceStatistics statistics = slice.getStatistics();
-    int partCount = (int) (statistics.getDocumentCount() / DOCUMENTS_PER_PART);
+    int partCount = (int) (statistics.getDocumentCount() / documentsPerPart);
     if (partCount < 2
         || !(statistics.getIdRange()
             instanceof IdRange(DocumentId.Numeric(long first), DocumentId.Numeric(long end)))) {

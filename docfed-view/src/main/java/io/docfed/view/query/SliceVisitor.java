@@ -1,4 +1,5 @@
 package io.docfed.view.query;
+import java.util.function.Function;
 
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.admission.AdmissionLimits;
@@ -30,13 +31,16 @@ import java.util.stream.Stream;
  * runs long shares its remaining slices with the cores that are idle.
  */
 final class SliceVisitor {
-  private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+private static final int PARTS_PER_CORE = 3;
+private static final int MIN_SCANNED_PART_SIZE = 1 << 15;
+private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   /** Platform threads, so that the operating system lets light calls preempt them. */
   private static final ExecutorService HELPERS =
       new ThreadPoolExecutor(
           0,
-          Math.max(1, Runtime.getRuntime().availableProcessors() - 1),
+          Math.max(1, CORE_COUNT - 1),
           1,
           TimeUnit.MINUTES,
           new SynchronousQueue<>(),
@@ -110,6 +114,17 @@ final class SliceVisitor {
     helpers.forEach(context.getDeadline()::await);
   }
 
+  /** For work that reads all slices: divides them evenly, and uses every idle core at once. */
+  void visitAllInParallel(SliceTask work) {
+    long documentCount = remainingSlices.stream().mapToLong(slice -> (long) slice.getStatistics().getDocumentCount()).sum();
+    long documentsPerPart = Math.max(MIN_SCANNED_PART_SIZE, documentCount / (PARTS_PER_CORE * CORE_COUNT));
+    if (documentCount >= 2L * MIN_SCANNED_PART_SIZE) {
+      splitSlices(slice -> SlicePart.split(slice, documentsPerPart));
+      startHelpers(CORE_COUNT - 1, work);
+    }
+    visitAll(work);
+  }
+
   private void visitRemaining(SliceTask work) {
     while (!work.isDone()) {
       beginPart(work);
@@ -123,12 +138,16 @@ final class SliceVisitor {
 
   /** Divides the slices that have not started into parts. No helper may have started. */
   void splitSlices() {
+splitSlices(SlicePart::split);
+}
+
+private void splitSlices(Function<PinnedSlice, List<PinnedSlice>> splitter) {
     if (!isSplit) {
       isSplit = true;
       List<PinnedSlice> slices = List.copyOf(remainingSlices);
       remainingSlices.clear();
       for (PinnedSlice slice : slices) {
-        List<PinnedSlice> parts = SlicePart.split(slice);
+        List<PinnedSlice> parts = splitter.apply(slice);
         remainingSlices.addAll(descending ? parts.reversed() : parts);
       }
     }
@@ -144,14 +163,18 @@ final class SliceVisitor {
     if (System.nanoTime() - startNanos > SERIAL_NANOS) {
       splitSlices();
       // Doubling bounds the work that a full page makes useless.
-      int helperCount = Math.min(2 * helpers.size() + 3, remainingSlices.size());
-      try {
-        while (helpers.size() < helperCount) {
-          helpers.add(CompletableFuture.runAsync(() -> visitRemaining(work), HELPERS));
-        }
-      } catch (RejectedExecutionException _) {
-        // No core is idle. The next part tries again.
+      startHelpers(2 * helpers.size() + 3, work);
+    }
+  }
+
+  private void startHelpers(int maxCount, SliceTask work) {
+    int helperCount = Math.min(maxCount, remainingSlices.size());
+    try {
+      while (helpers.size() < helperCount) {
+        helpers.add(CompletableFuture.runAsync(() -> visitRemaining(work), HELPERS));
       }
+    } catch (RejectedExecutionException _) {
+      // No core is idle. The next part tries again.
     }
   }
 

@@ -79,8 +79,7 @@ final class ViewCodec {
         output.writeByte(AGGREGATE);
         writeCondition(output, aggregate.condition());
         writeRowFilter(output, aggregate.rowFilter());
-        WireLists.write(output, aggregate.grouping().keyFields(), ViewCodec::writeField);
-        WireLists.write(output, aggregate.grouping().measures(), ViewCodec::writeMeasure);
+        SubqueryCodec.writeGrouping(output, aggregate.grouping());
       }
       case ViewOperation.Fetch(Subquery.Fetch fetch) -> {
         output.writeByte(FETCH);
@@ -117,9 +116,7 @@ final class ViewCodec {
           new ViewOperation.Aggregate(
               readCondition(schema, input),
               readRowFilter(schema, input),
-              new ViewGrouping(
-                  WireLists.read(input, _ -> Objects.requireNonNull(readField(schema, input))),
-                  WireLists.read(input, _ -> readMeasure(schema, input))));
+              SubqueryCodec.readGrouping(schema, input));
       case FETCH -> new ViewOperation.Fetch((Subquery.Fetch) SubqueryCodec.read(schema, input));
       case READ_BOUNDS -> new ViewOperation.ReadBounds();
       default -> throw new IllegalArgumentException("unknown operation tag " + tag);
@@ -194,20 +191,6 @@ final class ViewCodec {
   private static @Nullable Field readField(Schema schema, ByteReader input) {
     int number = input.readVarInt();
     return number == 0 ? null : schema.getHeader().getField(number - 1);
-  }
-
-  private static void writeMeasure(ByteWriter output, ViewGrouping.Measure measure) {
-    output.writeString(measure.function().name());
-    output.writeBoolean(measure.input() != null);
-    if (measure.input() != null) {
-      SubqueryCodec.writeOutput(output, measure.input());
-    }
-  }
-
-  private static ViewGrouping.Measure readMeasure(Schema schema, ByteReader input) {
-    return new ViewGrouping.Measure(
-        AggregateFunction.valueOf(input.readString()),
-        input.readBoolean() ? SubqueryCodec.readOutput(schema, input) : null);
   }
 
   private static void writeCondition(ByteWriter output, Condition condition) {

@@ -1,4 +1,5 @@
 package io.docfed.view.query;
+import io.docfed.model.subquery.RowGrouping;
 
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.id.IdRange;
@@ -31,7 +32,7 @@ sealed interface ViewOperation<R> {
       implements ViewOperation<List<Scan.Position>> {}
 
   /** Returns partial aggregates of the matches. */
-  record Aggregate(Condition condition, ViewRowFilter rowFilter, ViewGrouping grouping)
+  record Aggregate(Condition condition, ViewRowFilter rowFilter, RowGrouping grouping)
       implements ViewOperation<Groups> {}
 
   /** Returns one result for each slice that holds some of the ids. */

@@ -1,4 +1,9 @@
 package io.docfed.view.query;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import io.docfed.model.value.Row;
+import io.docfed.mediator.read.RowAggregation;
+import io.docfed.model.subquery.RowGrouping;
 
 import com.google.common.base.Suppliers;
 import io.docfed.mediator.fetch.BindJoin;
@@ -28,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the views for each search and fetch of one query. */
 final class ViewSession implements ViewAccess.Session {
-  private static final ViewGrouping DOCUMENT_COUNT =
-      new ViewGrouping(List.of(), List.of(new ViewGrouping.Measure(AggregateFunction.COUNT, null)));
-
   private final ViewPlanner planner;
   private final SubqueryRunner runner;
   private final Federation federation;
@@ -68,8 +70,8 @@ final class ViewSession implements ViewAccess.Session {
     aggregate(
         condition,
         new AggregateRequest(
-            DOCUMENT_COUNT,
-            (_, values) -> total.add((Long) Objects.requireNonNull(values[0])),
+            new RowGrouping(Atom.of(federation.getSchema().getHeader()), List.of(), List.of(new RowGrouping.Measure(AggregateFunction.COUNT, null))),
+            group -> total.add((Long) Objects.requireNonNull(group.get(0))),
             (search, part) -> total.add(search.count(part))));
     return total.sum();
   }
@@ -77,34 +79,54 @@ final class ViewSession implements ViewAccess.Session {
   @Override
   public void aggregateHeaders(
       HeaderAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
-    aggregate(
-        condition,
-        new AggregateRequest(
-            ViewGrouping.of(aggregation),
-            sink,
+    RowGrouping grouping = RowGroupings.convert(aggregation, federation.getSchema().getHeader());
+    aggregate(condition, new AggregateRequest(grouping, RowGroupings.adaptSink(grouping, sink),
             (search, part) -> search.aggregateHeaders(aggregation, part, sink)));
   }
 
-  /** The header filters exclude the partitions that could not compute the aggregates. */
   @Override
   public void aggregateItems(
       ItemAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
+    RowGrouping grouping = RowGroupings.convert(aggregation, runner.getOptions().parameters());
+    aggregate(
+        condition,
+        new AggregateRequest(
+            grouping,
+            RowGroupings.adaptSink(grouping, sink),
+            prunePartitions(condition, (search, part) -> search.aggregateItems(aggregation, part, sink))));
+  }
+
+  @Override
+  public boolean holdsRows(RowGrouping grouping, Condition condition) {
+    ViewChoice choice =
+        chooseView(condition, new OutputRequirements(grouping.listFields(), true), federation.getMaterializedViews());
+    return choice != null && choice.holdsOutput();
+  }
+
+  @Override
+  public void aggregateRows(RowAggregation aggregation, Condition condition, Consumer<Row> sink) {
+    aggregate(
+        condition,
+        new AggregateRequest(
+            aggregation.grouping(),
+            sink,
+            prunePartitions(condition, (search, part) -> search.aggregateRows(aggregation, part, sink))));
+  }
+
+  /** The header filters exclude the partitions that could not compute the aggregates. */
+  private BiConsumer<FederatedSearch, Condition> prunePartitions(
+      Condition condition, BiConsumer<FederatedSearch, Condition> aggregation) {
     Condition partitions =
         selectHeaders(
             condition.getHeaderFilters().stream()
                 .filter(filter -> federation.getPartitioningFields().contains(filter.field()))
                 .toList());
-    aggregate(
-        condition,
-        new AggregateRequest(
-            ViewGrouping.of(aggregation, runner.getOptions().parameters()),
-            sink,
-            (search, part) -> {
-              Condition pruned = Conditions.and(part, partitions);
-              if (!pruned.equals(Condition.Any.FALSE)) {
-                search.aggregateItems(aggregation, pruned, sink);
-              }
-            }));
+    return (search, part) -> {
+      Condition pruned = Conditions.and(part, partitions);
+      if (!pruned.equals(Condition.Any.FALSE)) {
+        aggregation.accept(search, pruned);
+      }
+    };
   }
 
   private void aggregate(Condition condition, AggregateRequest request) {

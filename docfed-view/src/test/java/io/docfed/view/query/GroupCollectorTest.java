@@ -1,4 +1,8 @@
 package io.docfed.view.query;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.value.Row;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.RowGrouping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupCollectorTest {
   private static final int THREAD_COUNT = 128;
-  private static final Field REMARK =
+  private static final Fragment HEADER =
       FederationLoader.parse(
               """
               document: orders
@@ -25,22 +29,16 @@ class GroupCollectorTest {
                 shop: {view: "SELECT id, remark FROM orders"}
               """)
           .getSchema()
-          .getHeader()
-          .fields()
-          .getLast();
+          .getHeader();
 
   /** Every thread has read its slice before the first one reports. */
   @ParameterizedTest
   @ValueSource(strings = {"x", "語"})
   void responseFitsOneMessageAndLeavesTheOtherSlicesPending(String character) {
     String remark = character.repeat(500_000);
-    GroupCollector collector = new GroupCollector();
+    GroupCollector collector = new GroupCollector(new RowGrouping(Atom.of(HEADER), List.of(HEADER.fields().getLast()), List.of()));
     for (int index = 0; index < THREAD_COUNT; index++) {
-      Column column = new Column(1);
-      column.set(0, remark);
-      GroupTotals totals = new GroupTotals(new ViewGrouping(List.of(REMARK), List.of()));
-      totals.addDocuments(List.of(column), 1);
-      collector.addSlice(createRange(index), totals, null);
+      collector.addSlice(createRange(index), List.of(Row.of(remark + index)), null);
     }
 
     ViewOperation.Groups groups = collector.getGroups();

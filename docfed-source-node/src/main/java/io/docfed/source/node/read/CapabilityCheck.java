@@ -45,7 +45,8 @@ public final class CapabilityCheck {
         }
         checkSelection(selection);
       }
-      case Subquery.Bounds(Selection selection) -> checkSelection(selection);
+      case Subquery.Aggregate aggregate -> checkGroups(aggregate);
+case Subquery.Bounds(Selection selection) -> checkSelection(selection);
       case Subquery.Statistics(int sampleSize) ->
           checkLimit("sampled rows", sampleSize, MAX_SAMPLE_SIZE);
     }
@@ -82,6 +83,16 @@ public final class CapabilityCheck {
       throw refuse("it cannot count or sum %s for each document", atom.fragment());
     }
     checkAtom(atom);
+  }
+
+  private void checkGroups(Subquery.Aggregate aggregate) {
+    if (!capabilities.groups()) {
+      throw refuse("it cannot group rows");
+    }
+    checkSelection(aggregate.selection());
+    checkAtom(aggregate.grouping().rows());
+    checkLimit("bytes in one result", aggregate.maxBytes(), MAX_FETCH_BYTES);
+    aggregate.grouping().listFields().forEach(this::checkHeld);
   }
 
   private void checkFetch(Subquery.Fetch fetch) {

@@ -1,4 +1,5 @@
 package io.docfed.source.node.read;
+import io.docfed.model.subquery.AggregateResult;
 
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -154,7 +155,7 @@ public final class SubqueryService implements AutoCloseable {
             source.readOnly() ? 0 : header.lastCommit(),
             header.includesHiddenRows(),
             conflicts,
-            header.reportsConflicts() && !(subquery instanceof Subquery.Count));
+            header.reportsConflicts() && !(subquery instanceof Subquery.Count || subquery instanceof Subquery.Aggregate));
     state.readAfterCommit(
         request.lastCommit,
         call.getDeadline(),
@@ -180,7 +181,8 @@ public final class SubqueryService implements AutoCloseable {
       case Subquery.FindAny any -> any.merge(List.of());
       case Subquery.FetchChunk chunk ->
           FetchChunkResult.of(chunk, new FetchResult.Builder(chunk.fetch()).build());
-      case Subquery.Count _ -> 0L;
+      case Subquery.Aggregate _ -> AggregateResult.EMPTY;
+case Subquery.Count _ -> 0L;
       case Subquery.Bounds _ -> emptyRange;
       case Subquery.Statistics _ ->
           throw new IllegalArgumentException("statistics have no snapshot");

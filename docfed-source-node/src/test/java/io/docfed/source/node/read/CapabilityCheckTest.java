@@ -36,9 +36,7 @@ class CapabilityCheckTest {
                       Orders.PRICE,
                       Set.of(FieldFilter.Operator.RANGE)),
                   Set.of(),
-                  false,
-                  false,
-                  2,
+                  false, false, false, 2,
                   false,
                   Set.of(Orders.CODE)),
               1));

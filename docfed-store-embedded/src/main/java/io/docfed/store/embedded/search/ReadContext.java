@@ -1,4 +1,5 @@
 package io.docfed.store.embedded.search;
+import io.docfed.model.expression.WorkMeter;
 
 import io.docfed.model.id.IdList;
 import io.docfed.source.store.HeaderPrefilter;
@@ -16,7 +17,9 @@ public final class ReadContext {
   /** Reading the clock costs about as much as testing a few rows. */
   private static final int ROWS_PER_DEADLINE_CHECK = 1024;
 
-  private final ReadOptions options;
+  private static final int WORK_PER_SCANNED_ROW = 4;
+
+private final ReadOptions options;
   private final Prefetcher prefetcher;
   private int uncheckedRowCount;
   private @Nullable DocumentSource excludingSource;
@@ -42,6 +45,12 @@ public final class ReadContext {
       uncheckedRowCount = 0;
       options.deadline().check();
     }
+  }
+
+  /** Also lets the thread yield to other requests, after about a millisecond of rows. */
+  void recordScannedRows(int rowCount) {
+    recordWork(rowCount);
+    WorkMeter.getCurrent(options.deadline()).addWork((long) WORK_PER_SCANNED_ROW * rowCount);
   }
 
   /** Waits for a permit. Throws TIMEOUT if the deadline expires first. */

@@ -1,4 +1,5 @@
 package io.docfed.store.embedded.segment;
+import java.nio.ByteBuffer;
 
 /** An unsigned code at the same position in each fixed-width row. Each code is set at most once. */
 record BitField(Memory memory, long offset, int stride, int shift, long mask) {
@@ -29,6 +30,27 @@ record BitField(Memory memory, long offset, int stride, int shift, long mask) {
   /** Requires {@link #verify} or {@link RowSection#verifyRows}. */
   long getUnverified(int row) {
     return (memory.getUnverifiedLong(getAddress(row)) >>> shift) & mask;
+  }
+
+  /** Sets target to the codes of one or more ascending rows. Requires what {@link #getUnverified} does. */
+  void gatherUnverified(int[] rows, int count, long[] target) {
+    ByteBuffer buffer = memory.buffer();
+    if (buffer == null) {
+      for (int i = 0; i < count; i++) {
+        target[i] = getUnverified(rows[i]);
+      }
+      return;
+    }
+    int start = (int) offset;
+    if (rows[count - 1] - rows[0] == count - 1) {
+      for (int i = 0, address = start + rows[0] * stride; i < count; i++, address += stride) {
+        target[i] = (buffer.getLong(address) >>> shift) & mask;
+      }
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      target[i] = (buffer.getLong(start + rows[i] * stride) >>> shift) & mask;
+    }
   }
 
   /** Sets target to base plus the codes of count rows. */

@@ -45,6 +45,10 @@ public final class NumberColumn implements StoredColumn {
     return zoneMap;
   }
 
+  CodedColumn getCodedColumn() {
+    return new CodedColumn(codes, max - min, hasNulls, hasNulls ? nullFlags : null, -1, code -> min + code);
+  }
+
   long getMin() {
     return min;
   }

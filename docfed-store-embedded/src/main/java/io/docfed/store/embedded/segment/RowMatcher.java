@@ -256,6 +256,24 @@ public final class RowMatcher {
     return probe.filter(ordinals, count);
   }
 
+  /** Moves the matching ones of the ascending rows to the front, and returns their count. */
+  public int filterRows(int[] rows, int count) {
+    if (unsatisfiable || count == 0) {
+      return 0;
+    }
+    table.getRowSection().verifyAscendingRows(rows, count);
+    int matchCount = count;
+    for (RowPredicate predicate : predicates) {
+      matchCount = predicate.filterVerified(rows, matchCount);
+    }
+    return matchCount;
+  }
+
+  /** Returns whether {@link #scan} reads fewer than all of rowCount consecutive rows. */
+  public boolean canSkipRows(int rowCount) {
+    return unsatisfiable || chooseLists(rowCount) != null || textLookup != null;
+  }
+
   /** Estimates the cost of {@link #filterByPostings} for documents within rowCount rows. */
   public double estimateIntersectionCost(double documentCount, double rowCount) {
     PostingLists lists = chooseIntersectedLists(documentCount, rowCount);

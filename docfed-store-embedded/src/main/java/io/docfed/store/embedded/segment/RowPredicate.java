@@ -17,6 +17,11 @@ interface RowPredicate {
     return matchCount;
   }
 
+  /** Like {@link #filter}, for rows whose checksums have been verified. */
+  default int filterVerified(int[] rows, int count) {
+    return filter(rows, count);
+  }
+
   /** Matches the codes from min to min + span, unsigned. */
   record CodeRange(BitField field, long min, long span) implements RowPredicate {
     @Override
@@ -28,6 +33,11 @@ interface RowPredicate {
     @Override
     public int filter(int[] rows, int count) {
       field.verify(rows, count);
+return filterVerified(rows, count);
+}
+
+@Override
+public int filterVerified(int[] rows, int count) {
       int matchCount = 0;
       for (int i = 0; i < count; i++) {
         int row = rows[i];

@@ -49,6 +49,16 @@ public final class RowSection {
     memory.verifyElements(offset, stride, stride, rows, count);
   }
 
+  /** Like {@link #verifyRows}, with one range if the rows are close together. */
+  void verifyAscendingRows(int[] rows, int count) {
+    long byteCount = (rows[count - 1] - rows[0] + 1L) * stride;
+    if (byteCount <= (long) count * CACHE_LINE_BYTES || memory.isResident(getAddress(rows[0]), byteCount)) {
+      memory.verifyRange(getAddress(rows[0]), byteCount);
+    } else {
+      verifyRows(rows, count);
+    }
+  }
+
   /** Loads the first cache lines of the rows, and returns an arbitrary sum of them. */
   public long touchRows(int firstRow, int count) {
     long start = getAddress(firstRow);

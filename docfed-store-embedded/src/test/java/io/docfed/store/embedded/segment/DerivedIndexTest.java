@@ -173,7 +173,7 @@ class DerivedIndexTest {
         new Source(
             "tested",
             List.of(FragmentView.of(schema.getHeader())),
-            new Capabilities(filters, Set.of(), false, false, 1000, scan, Set.of()),
+            new Capabilities(filters, Set.of(), false, false, false, 1000, scan, Set.of()),
             false,
             1,
             1,
