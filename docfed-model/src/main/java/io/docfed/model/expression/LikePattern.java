@@ -77,6 +77,13 @@ final class LikePattern implements CompiledPattern {
     return parts;
   }
 
+  /** Returns whether the pattern's last character other than % is a letter or digit. */
+  static boolean endsWithWordPart(String pattern) {
+    List<int[]> segments = split(pattern);
+    segments.removeIf(symbols -> symbols.length == 0);
+    return !segments.isEmpty() && WordParser.isAlphanumeric(segments.getLast()[segments.getLast().length - 1]);
+  }
+
   boolean endsWithWildcard() {
     return suffix != null && suffix.length == 0;
   }

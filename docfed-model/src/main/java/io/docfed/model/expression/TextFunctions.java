@@ -1,4 +1,6 @@
 package io.docfed.model.expression;
+import com.google.common.base.CharMatcher;
+import java.util.Locale;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableIntArray;
@@ -21,7 +23,7 @@ final class TextFunctions {
   private TextFunctions() {}
 
   static String toLowerCase(String text) {
-    return mapCodePoints(text, Character::toLowerCase);
+    return CharMatcher.ascii().matchesAllOf(text) ? text.toLowerCase(Locale.ROOT) : mapCodePoints(text, Character::toLowerCase);
   }
 
   static String toUpperCase(String text) {

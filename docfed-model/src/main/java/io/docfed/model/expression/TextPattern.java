@@ -39,6 +39,7 @@ public final class TextPattern {
   private final Predicate<String> decidesExtensions;
   private final List<WordPart> parts = new ArrayList<>();
   private final int[] alternativeMasks;
+private final int finalPartMask;
 
   /**
    * Throws a data error if source is not a valid LIKE pattern.
@@ -76,6 +77,11 @@ public final class TextPattern {
     }
     int maxPartCount = MAX_PART_COUNT / Math.max(1, alternatives.size());
     alternativeMasks = alternatives.stream().mapToInt(own -> addParts(own, maxPartCount)).toArray();
+    int finalPart =
+        (kind == Kind.LIKE || kind == Kind.ILIKE) && LikePattern.endsWithWordPart(source)
+            ? parts.indexOf(alternatives.getFirst().getLast())
+            : -1;
+    finalPartMask = finalPart < 0 ? 0 : 1 << finalPart;
   }
 
   /** Adds the longest parts, and returns their bits. */
@@ -109,6 +115,14 @@ public final class TextPattern {
   /** Returns true only if every text matches that starts with head, which ends with a space. */
   public boolean matchesEveryExtension(String head) {
     return decidesExtensions.test(head) && matches(head);
+  }
+
+  /**
+   * Returns the parts that a match has after its head, unless {@link #matchesEveryExtension} holds
+   * for that head.
+   */
+  public int getFinalPartMask() {
+    return finalPartMask;
   }
 
   /** Returns the parts that {@link #mayMatch} refers to. */

@@ -1,4 +1,5 @@
 package io.docfed.store.embedded.segment;
+import java.util.function.IntPredicate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -17,7 +18,8 @@ final class TextLookup {
   private static final int MIN_WINDOW_ROW_COUNT = 1 << 10;
   private static final int MAX_WINDOW_ROW_COUNT = 1 << (Integer.SIZE - 1 - TERM_BITS);
   private static final int MAX_WINDOW_POSTING_COUNT = 1 << 15;
-  private static final double LIST_COST = 60;
+  private static final int MAX_TESTED_ENTRY_COUNT = 512;
+private static final double LIST_COST = 60;
   private static final double SORTED_POSTING_COST = 6;
   private static final double CODE_SCAN_COST = 0.6;
   private static final double CANDIDATE_TEST_COST = 8;
@@ -85,6 +87,20 @@ final class TextLookup {
 
   private boolean mayMatch(int code, int tailScore) {
     return terms.mayMatch(entryScores[code], tailScore, index.trigramCounts().getInt(code));
+  }
+
+  /** Removes the candidate entries that fail the test, unless there are too many to test. */
+  void retainEntries(IntPredicate test) {
+    if (candidateEntryCount > MAX_TESTED_ENTRY_COUNT) {
+      return;
+    }
+    for (int code : candidateEntries.stream().toArray()) {
+      if (!test.test(code)) {
+        candidateEntries.clear(code);
+        candidateEntryCount--;
+        entryRowCount -= index.entryRows().getSize(code);
+      }
+    }
   }
 
   /** Returns false only if no row with the entry matches, except by its tail. */

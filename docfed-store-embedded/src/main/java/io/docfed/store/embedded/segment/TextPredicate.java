@@ -50,6 +50,11 @@ final class TextPredicate implements RowPredicate {
   @Nullable TextLookup findLookup() {
     if (lookup == null && index != null && terms != null) {
       lookup = new TextLookup(index, terms);
+      // Parts in the wrong order make an entry a candidate, and all its rows with it.
+      if (pattern.getFinalPartMask() != 0) {
+        int shortPartMask = terms.getPartMask(0);
+        lookup.retainEntries(code -> (getState(code) & MATCHES) != 0 || pattern.mayMatch(getState(code) | shortPartMask));
+      }
     }
     return lookup;
   }
@@ -106,14 +111,14 @@ final class TextPredicate implements RowPredicate {
     }
     TextLookup known = remainingEvaluationCount-- > 0 ? lookup : findLookup();
     if (known != null && !known.isCandidateEntry(code)) {
-      return known.getPartMask(code);
+      return known.getPartMask(code) & ~pattern.getFinalPartMask();
     }
     String entry = column.getEntries().getString(code);
     if (column instanceof DictionaryColumn) {
       return pattern.matches(entry) ? MATCHES : 0;
     }
     int partMask = pattern.findParts(entry);
-    return pattern.mayMatch(partMask) && pattern.matchesEveryExtension(entry) ? MATCHES : partMask;
+    return pattern.mayMatch(partMask) && pattern.matchesEveryExtension(entry) ? MATCHES : partMask & ~pattern.getFinalPartMask();
   }
 
   /** Returns a superset of the parts in the row's tail. */
