@@ -5,10 +5,10 @@ public final class SliceUnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public SliceUnavailableException(String message) {
-super(message);
-}
+    super(message);
+  }
 
-public SliceUnavailableException(String message, Throwable cause) {
+  public SliceUnavailableException(String message, Throwable cause) {
     super(message, cause);
   }
 }

@@ -124,7 +124,11 @@ record SourceComparison(Source before, Source after, Schema schema, StepList ste
         filters,
         Sets.intersection(listPositions(capabilities.topKFields()), listSharedPositions()),
         listPositions(capabilities.bindingFields()),
-        List.of(capabilities.count(), capabilities.aggregates(), capabilities.groups(), capabilities.scan()),
+        List.of(
+            capabilities.count(),
+            capabilities.aggregates(),
+            capabilities.groups(),
+            capabilities.scan()),
         capabilities.maxBoundIds());
   }
 

@@ -39,8 +39,9 @@ public final class SubqueryDescriptions {
               .map(SubqueryDescriptions::describe)
               .collect(Collectors.joining(" or "));
       case Subquery.FetchChunk chunk -> describe(chunk.fetch()) + " from byte " + chunk.offset();
-      case Subquery.Aggregate aggregate -> "aggregate " + aggregate.grouping() + " of " + describe(aggregate.selection());
-case Subquery.Count count -> "count " + describe(count.selection());
+      case Subquery.Aggregate aggregate ->
+          "aggregate " + aggregate.grouping() + " of " + describe(aggregate.selection());
+      case Subquery.Count count -> "count " + describe(count.selection());
       case Subquery.Bounds bounds -> "id bounds of " + describe(bounds.selection());
       case Subquery.Statistics _ -> "statistics";
     };

@@ -1,7 +1,4 @@
 package io.docfed.mediator.live;
-import io.docfed.mediator.read.RowAggregation;
-import java.util.function.Consumer;
-import io.docfed.model.value.Row;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +17,7 @@ import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ReaderOptions;
+import io.docfed.mediator.read.RowAggregation;
 import io.docfed.mediator.read.Scan;
 import io.docfed.mediator.read.SubqueryTrace;
 import io.docfed.model.catalog.Federation;
@@ -32,6 +30,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.value.Row;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ViewSelector;
@@ -43,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,7 +237,8 @@ final class GuardedReader implements DocumentReader {
 
   @Override
   public void aggregateRows(RowAggregation aggregation, Consumer<Row> sink) {
-    checkAllMatches(aggregation.filter(), collectFields(aggregation.grouping().listFields(), List.of()));
+    checkAllMatches(
+        aggregation.filter(), collectFields(aggregation.grouping().listFields(), List.of()));
     reader.aggregateRows(aggregation, sink);
   }
 

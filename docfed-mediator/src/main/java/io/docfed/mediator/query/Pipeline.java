@@ -214,7 +214,12 @@ final class Pipeline {
   @Nullable SourceGrouping findSourceGrouping() {
     // A per-document aggregate is a slot that changes with each row, which the reader cannot bind.
     return aggregates.getAggregates().isEmpty()
-        ? SourceGrouping.tryCreate(plan, query.getAccess().getSchema().getHeader(), reader, evaluator.slots(), request.allowPartial())
+        ? SourceGrouping.tryCreate(
+            plan,
+            query.getAccess().getSchema().getHeader(),
+            reader,
+            evaluator.slots(),
+            request.allowPartial())
         : null;
   }
 

@@ -1,5 +1,4 @@
 package io.docfed.mediator.query;
-import java.util.function.Function;
 
 import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.EvaluationContext;
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,14 +42,16 @@ final class PushedGrouping {
   private final Set<Field> exactFields = new HashSet<>();
   private final List<RowGrouping.Measure> measures = new ArrayList<>();
 
-  /** The keys, then each aggregate's input. They read a slot for each measure, then for each field. */
+  /**
+   * The keys, then each aggregate's input. They read a slot for each measure, then for each field.
+   */
   private final List<Expression> outputs = new ArrayList<>();
 
   private final int firstFieldSlot;
   private final Atom rows;
 
   private PushedGrouping(Atom rows, int slotCount, int maxMeasureCount) {
-firstFieldSlot = slotCount + maxMeasureCount;
+    firstFieldSlot = slotCount + maxMeasureCount;
     this.rows = rows;
     this.slotCount = slotCount;
   }
@@ -69,12 +71,13 @@ firstFieldSlot = slotCount + maxMeasureCount;
     Atom rows = Atom.of(header);
     if (join != null) {
       // No store groups a read-only source's rows, so the filters need not expose invalid values.
-ItemCondition items =
+      ItemCondition items =
           ItemCondition.analyze(
               join.condition(),
               join.variable()::equals,
               join.variable().collection(),
-              slots, _ -> false);
+              slots,
+              _ -> false);
       if (!items.exact() || items.atoms().size() != 1) {
         return null;
       }
@@ -106,11 +109,14 @@ ItemCondition items =
     boolean countsRows =
         aggregate.function() == AggregateFunction.COUNT
             && (field == null ? argument.equals(Expression.TRUE) : field.isNeverNull());
-    if (!(countsRows || (field != null && SourceGrouping.acceptsStoredValues(aggregate.function(), field.type())))
+    if (!(countsRows
+            || (field != null
+                && SourceGrouping.acceptsStoredValues(aggregate.function(), field.type())))
         || !tryAddFields(condition, false)) {
       return false;
     }
-    Expression partial = new Expression.Parameter(slotCount + measures.size(), aggregate.slot().type());
+    Expression partial =
+        new Expression.Parameter(slotCount + measures.size(), aggregate.slot().type());
     measures.add(new RowGrouping.Measure(aggregate.function(), countsRows ? null : field));
     outputs.add(Expressions.createConditional(replaceFields(condition), partial));
     return true;
@@ -129,7 +135,9 @@ ItemCondition items =
         expression,
         node -> {
           Field field = findField(node);
-          return field == null ? node : new Expression.Parameter(firstFieldSlot + keyFields.indexOf(field), field.type());
+          return field == null
+              ? node
+              : new Expression.Parameter(firstFieldSlot + keyFields.indexOf(field), field.type());
         });
   }
 

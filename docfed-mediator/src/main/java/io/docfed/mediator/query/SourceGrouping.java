@@ -1,9 +1,4 @@
 package io.docfed.mediator.query;
-import io.docfed.model.schema.Fragment;
-import io.docfed.planner.rewrite.FilterNormalizer;
-import io.docfed.model.catalog.Federation;
-import java.util.function.Function;
-import io.docfed.mediator.read.RowAggregation;
 
 import com.google.common.collect.Iterators;
 import io.docfed.mediator.operator.GroupTable;
@@ -11,6 +6,7 @@ import io.docfed.mediator.operator.OperatorContext;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
+import io.docfed.mediator.read.RowAggregation;
 import io.docfed.model.expression.Accumulator;
 import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.Expression;
@@ -19,6 +15,7 @@ import io.docfed.model.expression.Expression.ItemAggregate;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.value.Row;
 import io.docfed.planner.logical.Grouping;
 import io.docfed.planner.logical.ItemJoin;
@@ -30,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,12 +67,17 @@ final class SourceGrouping {
     return new SourceGrouping(
         grouping,
         operationName,
-        sink -> source.accept((header, values) -> sink.accept(createTuple(keyFields, header, values))));
+        sink ->
+            source.accept((header, values) -> sink.accept(createTuple(keyFields, header, values))));
   }
 
   /** Returns null if the plan's first grouping needs its rows. */
   static @Nullable SourceGrouping tryCreate(
-      SelectPlan plan, Fragment header, DocumentReader reader, @Nullable Object[] slots, boolean allowPartial) {
+      SelectPlan plan,
+      Fragment header,
+      DocumentReader reader,
+      @Nullable Object[] slots,
+      boolean allowPartial) {
     Expression filter = plan.filter();
     ItemJoin join = plan.joins().isEmpty() ? null : plan.joins().getFirst();
     if (filter == null
@@ -84,18 +87,21 @@ final class SourceGrouping {
       return null;
     }
     Grouping grouping = plan.groupings().getFirst();
-    if (!grouping.aggregates().stream().allMatch(aggregate -> DECOMPOSABLE_FUNCTIONS.contains(aggregate.function()))) {
+    if (!grouping.aggregates().stream()
+        .allMatch(aggregate -> DECOMPOSABLE_FUNCTIONS.contains(aggregate.function()))) {
       return null;
     }
-    SourceGrouping byHeaderFields = tryGroupByHeaderFields(filter, join, grouping, reader, allowPartial);
+    SourceGrouping byHeaderFields =
+        tryGroupByHeaderFields(filter, join, grouping, reader, allowPartial);
     // A partial answer needs the rows, to determine which of its groups and values are certain.
     PushedGrouping pushed =
-        allowPartial || (byHeaderFields != null && join == null && grouping.aggregates().stream().allMatch(Grouping.Aggregate::isRowCount))
+        allowPartial
+                || (byHeaderFields != null
+                    && join == null
+                    && grouping.aggregates().stream().allMatch(Grouping.Aggregate::isRowCount))
             ? null
             : PushedGrouping.tryCreate(
-                grouping.keys(),
-                listPartials(grouping),
-                header, join, slots);
+                grouping.keys(), listPartials(grouping), header, join, slots);
     if (pushed == null) {
       return byHeaderFields;
     }
@@ -117,7 +123,11 @@ final class SourceGrouping {
 
   /** Aggregates header fields, or counts and sums each document's items. */
   private static @Nullable SourceGrouping tryGroupByHeaderFields(
-      Expression filter, @Nullable ItemJoin join, Grouping grouping, DocumentReader reader, boolean allowPartial) {
+      Expression filter,
+      @Nullable ItemJoin join,
+      Grouping grouping,
+      DocumentReader reader,
+      boolean allowPartial) {
     if (!grouping.keys().stream().allMatch(key -> key.expression() instanceof HeaderField)
         || grouping.aggregates().stream().anyMatch(Grouping.Aggregate::distinct)) {
       return null;
@@ -143,7 +153,8 @@ final class SourceGrouping {
                             join.condition(),
                             partial.slot().type()))
                 .toList());
-    return !aggregation.aggregates().isEmpty() && reader.canAggregateItems(aggregation) ? createByHeaderFields(
+    return !aggregation.aggregates().isEmpty() && reader.canAggregateItems(aggregation)
+        ? createByHeaderFields(
             grouping, "aggregate items", sink -> reader.aggregateItems(aggregation, sink))
         : null;
   }
@@ -157,11 +168,13 @@ final class SourceGrouping {
   Iterator<@Nullable Object[]> computeGroups(OperatorContext context) {
     GroupTable table =
         new GroupTable(
-            context, grouping.keys().size(),
+            context,
+            grouping.keys().size(),
             partials.stream()
                 .map(
                     partial ->
-                        partial.function() == AggregateFunction.COUNT && !partial.distinct() ? new Grouping.Aggregate(
+                        partial.function() == AggregateFunction.COUNT && !partial.distinct()
+                            ? new Grouping.Aggregate(
                                 AggregateFunction.SUM, false, partial.argument(), partial.slot())
                             : partial)
                 .toList());
@@ -193,7 +206,9 @@ final class SourceGrouping {
     HeaderAggregation aggregation =
         new HeaderAggregation(filter, listKeyFields(grouping), aggregates);
     boolean isCount = grouping.aggregates().stream().allMatch(Grouping.Aggregate::isRowCount);
-    return createByHeaderFields(grouping, isCount ? "count" : "aggregate headers",
+    return createByHeaderFields(
+        grouping,
+        isCount ? "count" : "aggregate headers",
         sink -> {
           if (isCount && grouping.keys().isEmpty()) {
             Object[] counts = new Object[aggregates.size()];
@@ -219,13 +234,16 @@ final class SourceGrouping {
       Expression argument = aggregate.argument();
       Parameter count = new Parameter(aggregate.slot().index(), DataType.BIGINT);
       partials.add(
-          new Grouping.Aggregate(AggregateFunction.SUM, aggregate.distinct(), argument, aggregate.slot()));
-      partials.add(new Grouping.Aggregate(AggregateFunction.COUNT, aggregate.distinct(), argument, count));
+          new Grouping.Aggregate(
+              AggregateFunction.SUM, aggregate.distinct(), argument, aggregate.slot()));
+      partials.add(
+          new Grouping.Aggregate(AggregateFunction.COUNT, aggregate.distinct(), argument, count));
     }
     return partials;
   }
 
-  private static @Nullable Object[] createTuple(List<Field> keyFields, Row header, @Nullable Object[] values) {
+  private static @Nullable Object[] createTuple(
+      List<Field> keyFields, Row header, @Nullable Object[] values) {
     @Nullable Object[] tuple = new Object[keyFields.size() + values.length];
     for (int i = 0; i < keyFields.size(); i++) {
       tuple[i] = keyFields.get(i).type().toSqlValue(header.get(keyFields.get(i)));
@@ -237,7 +255,7 @@ final class SourceGrouping {
   private @Nullable Object[] combinePartials(@Nullable Object[] totals) {
     @Nullable Object[] group = Arrays.copyOf(totals, grouping.getSlots().size());
     int totalIndex = grouping.keys().size();
-int groupIndex = totalIndex;
+    int groupIndex = totalIndex;
     for (Grouping.Aggregate aggregate : grouping.aggregates()) {
       Object total = totals[totalIndex++];
       group[groupIndex++] =

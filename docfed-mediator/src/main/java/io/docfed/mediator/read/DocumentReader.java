@@ -1,14 +1,14 @@
 package io.docfed.mediator.read;
-import java.util.function.Consumer;
-import io.docfed.model.value.Row;
 
 import io.docfed.model.catalog.Source;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.value.Row;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,4 @@
 package io.docfed.mediator.search;
-import io.docfed.mediator.read.RowAggregation;
-import java.util.function.Consumer;
-import io.docfed.model.value.Row;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -21,6 +18,7 @@ import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Projection;
+import io.docfed.mediator.read.RowAggregation;
 import io.docfed.mediator.read.Scan;
 import io.docfed.mediator.read.SubqueryTrace;
 import io.docfed.model.catalog.Federation;
@@ -34,6 +32,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
 import io.docfed.planner.rewrite.ReadOnlyReads;
@@ -43,6 +42,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads documents for one query: rewrites the filter, reduces on ids, then fetches. */
@@ -190,7 +190,8 @@ final class FederatedReader implements DocumentReader {
   }
 
   private ViewAccess.@Nullable Session findViews(RowAggregation aggregation) {
-    List<Field> headerFields = aggregation.grouping().listFields().stream().filter(Field::isHeaderField).toList();
+    List<Field> headerFields =
+        aggregation.grouping().listFields().stream().filter(Field::isHeaderField).toList();
     return dependsOnVersionFloor(listReads(aggregation.filter(), headerFields)) ? null : views;
   }
 

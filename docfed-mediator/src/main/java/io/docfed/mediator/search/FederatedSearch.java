@@ -1,18 +1,17 @@
 package io.docfed.mediator.search;
-import io.docfed.model.subquery.RowGrouping;
-import io.docfed.mediator.read.RowAggregation;
-import java.util.function.Consumer;
-import io.docfed.model.value.Row;
 
 import com.google.common.collect.Lists;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
+import io.docfed.mediator.read.RowAggregation;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.RowGrouping;
+import io.docfed.model.value.Row;
 import io.docfed.planner.cost.FederationStatistics;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.ViewRewriter;
@@ -20,6 +19,7 @@ import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Searches the sources by semijoin reduction. For one thread. */

@@ -60,9 +60,15 @@ final class RowAggregator {
                 .allMatch(
                     field ->
                         !field.equals(Schema.VERSION_FIELD)
-                            && context.getFederation().getGroup(field).sources().equals(group.sources()))
+                            && context
+                                .getFederation()
+                                .getGroup(field)
+                                .sources()
+                                .equals(group.sources()))
             && sources.stream()
-                .flatMap(source -> grouping.rows().filters().stream().map(source.capabilities()::accepts))
+                .flatMap(
+                    source ->
+                        grouping.rows().filters().stream().map(source.capabilities()::accepts))
                 .allMatch(Boolean::booleanValue);
     // Only a fetch detects that an owner has given two partitions the same document or item.
     boolean mayRepeatRows =

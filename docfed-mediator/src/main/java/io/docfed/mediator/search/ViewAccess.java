@@ -1,17 +1,17 @@
 package io.docfed.mediator.search;
-import io.docfed.model.subquery.RowGrouping;
-import io.docfed.mediator.read.RowAggregation;
-import java.util.function.Consumer;
 
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.RowCopies;
 import io.docfed.mediator.load.ViewImport;
 import io.docfed.mediator.read.ItemAggregation;
+import io.docfed.mediator.read.RowAggregation;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.subquery.RowGrouping;
 import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The materialized views that a mediator reads. Thread-safe. */

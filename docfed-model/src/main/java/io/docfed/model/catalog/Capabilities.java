@@ -25,7 +25,8 @@ public record Capabilities(
     Map<Field, Set<FieldFilter.Operator>> filters,
     Set<Field> topKFields,
     boolean count,
-    boolean aggregates, boolean groups,
+    boolean aggregates,
+    boolean groups,
     int maxBoundIds,
     boolean scan,
     Set<Field> bindingFields) {
@@ -34,7 +35,8 @@ public record Capabilities(
     return create(
         fields,
         Set.of(
-            FieldFilter.Operator.EQUALITY, FieldFilter.Operator.RANGE, FieldFilter.Operator.PREFIX), false);
+            FieldFilter.Operator.EQUALITY, FieldFilter.Operator.RANGE, FieldFilter.Operator.PREFIX),
+        false);
   }
 
   /** Returns the capabilities that accept every subquery on the fields. */
@@ -42,7 +44,8 @@ public record Capabilities(
     return create(fields, Set.of(FieldFilter.Operator.values()), true);
   }
 
-  private static Capabilities create(Collection<Field> fields, Set<FieldFilter.Operator> operators, boolean groups) {
+  private static Capabilities create(
+      Collection<Field> fields, Set<FieldFilter.Operator> operators, boolean groups) {
     return new Capabilities(
         fields.stream().collect(Collectors.toUnmodifiableMap(field -> field, _ -> operators)),
         fields.stream()
@@ -50,7 +53,10 @@ public record Capabilities(
                 field ->
                     field.isHeaderField() && !field.nullable() && !field.type().isStoredAsText())
             .collect(Collectors.toUnmodifiableSet()),
-        true, true, groups, Subquery.MAX_IDS,
+        true,
+        true,
+        groups,
+        Subquery.MAX_IDS,
         true,
         Set.of());
   }
@@ -76,7 +82,8 @@ public record Capabilities(
         && topKFields.containsAll(other.topKFields)
         && (count || !other.count)
         && (aggregates || !other.aggregates)
-        && (groups || !other.groups) && maxBoundIds >= other.maxBoundIds
+        && (groups || !other.groups)
+        && maxBoundIds >= other.maxBoundIds
         && (scan || (!other.scan && bindingFields.containsAll(other.bindingFields)));
   }
 }

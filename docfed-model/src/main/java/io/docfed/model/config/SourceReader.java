@@ -115,10 +115,12 @@ final class SourceReader {
   }
 
   private static void checkExternalCapabilities(ConfigNode node, StoreConfig store) {
-    if (!node.getList("text").isEmpty() || node.find("groups").map(ConfigNode::asBoolean).orElse(false)) {
+    if (!node.getList("text").isEmpty()
+        || node.find("groups").map(ConfigNode::asBoolean).orElse(false)) {
       throw node.createError(
           "the capabilities text and groups need an embedded store or a live source, and this store is "
-              + store.type() + "; use a materialized view instead");
+              + store.type()
+              + "; use a materialized view instead");
     }
   }
 
@@ -186,7 +188,9 @@ final class SourceReader {
         "text",
         "top_k",
         "count",
-        "aggregates", "groups", "max_bound_ids",
+        "aggregates",
+        "groups",
+        "max_bound_ids",
         "required_binding");
     Map<Field, Set<FieldFilter.Operator>> filters = new LinkedHashMap<>();
     for (FieldFilter.Operator operator : FieldFilter.Operator.values()) {
@@ -229,7 +233,8 @@ final class SourceReader {
         filters,
         topKFields,
         node.find("count").map(ConfigNode::asBoolean).orElse(false),
-        node.find("aggregates").map(ConfigNode::asBoolean).orElse(false), node.find("groups").map(ConfigNode::asBoolean).orElse(false),
+        node.find("aggregates").map(ConfigNode::asBoolean).orElse(false),
+        node.find("groups").map(ConfigNode::asBoolean).orElse(false),
         node.find("max_bound_ids")
             .map(limit -> limit.asInt(1, Subquery.MAX_IDS))
             .orElse(Subquery.MAX_IDS),

@@ -290,7 +290,10 @@ final class ViewBuilder {
     return new Capabilities(
         filters,
         Capabilities.createUnrestricted(filters.keySet()).topKFields(),
-        true, true, true, Subquery.MAX_IDS,
+        true,
+        true,
+        true,
+        Subquery.MAX_IDS,
         true,
         Set.of());
   }

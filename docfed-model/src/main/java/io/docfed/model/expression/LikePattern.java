@@ -81,7 +81,8 @@ final class LikePattern implements CompiledPattern {
   static boolean endsWithWordPart(String pattern) {
     List<int[]> segments = split(pattern);
     segments.removeIf(symbols -> symbols.length == 0);
-    return !segments.isEmpty() && WordParser.isAlphanumeric(segments.getLast()[segments.getLast().length - 1]);
+    return !segments.isEmpty()
+        && WordParser.isAlphanumeric(segments.getLast()[segments.getLast().length - 1]);
   }
 
   boolean endsWithWildcard() {

@@ -1,7 +1,6 @@
 package io.docfed.model.expression;
-import com.google.common.base.CharMatcher;
-import java.util.Locale;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableIntArray;
 import io.docfed.model.DocfedException;
@@ -11,6 +10,7 @@ import io.docfed.model.value.Values;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.Set;
@@ -23,7 +23,9 @@ final class TextFunctions {
   private TextFunctions() {}
 
   static String toLowerCase(String text) {
-    return CharMatcher.ascii().matchesAllOf(text) ? text.toLowerCase(Locale.ROOT) : mapCodePoints(text, Character::toLowerCase);
+    return CharMatcher.ascii().matchesAllOf(text)
+        ? text.toLowerCase(Locale.ROOT)
+        : mapCodePoints(text, Character::toLowerCase);
   }
 
   static String toUpperCase(String text) {

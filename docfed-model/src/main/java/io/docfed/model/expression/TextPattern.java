@@ -39,7 +39,7 @@ public final class TextPattern {
   private final Predicate<String> decidesExtensions;
   private final List<WordPart> parts = new ArrayList<>();
   private final int[] alternativeMasks;
-private final int finalPartMask;
+  private final int finalPartMask;
 
   /**
    * Throws a data error if source is not a valid LIKE pattern.

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param rows selects the headers, or the items of one collection, that are aggregated
  * @param dayFields the TIMESTAMP keys that are truncated to the start of their day
  */
-public record RowGrouping(Atom rows, List<Field> keyFields, List<Measure> measures, List<Field> dayFields) {
+public record RowGrouping(
+    Atom rows, List<Field> keyFields, List<Measure> measures, List<Field> dayFields) {
   public static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
 
   public RowGrouping(Atom rows, List<Field> keyFields, List<Measure> measures) {

@@ -16,7 +16,7 @@ public sealed interface Subquery<R> {
     return switch (subquery) {
       case Find find -> find.outputs().contains(new Output.HeaderValue(Schema.VERSION_FIELD));
       case Aggregate aggregate -> aggregate.grouping().listFields().contains(Schema.VERSION_FIELD);
-case Fetch fetch ->
+      case Fetch fetch ->
           fetch.projections().stream()
               .anyMatch(projection -> projection.fields().contains(Schema.VERSION_FIELD));
       default -> false;
@@ -77,7 +77,8 @@ case Fetch fetch ->
    * Returns the partial groups of the selection's rows, unless several of them take more than
    * maxBytes. Needs the groups capability.
    */
-  record Aggregate(Selection selection, RowGrouping grouping, int maxBytes) implements Subquery<AggregateResult> {}
+  record Aggregate(Selection selection, RowGrouping grouping, int maxBytes)
+      implements Subquery<AggregateResult> {}
 
   /**
    * Returns a range that contains every id of the selection. It may be wider, and must be cheap.

@@ -47,14 +47,19 @@ class TextPatternTest {
           String.join("", fragments.subList(start, random.nextInt(start, fragments.size()) + 1));
       TextPattern pattern =
           new TextPattern(
-              kind, (random.nextInt(4) > 0 ? "%" : "") + source + (random.nextInt(4) > 0 ? "%" : ""), 0);
+              kind,
+              (random.nextInt(4) > 0 ? "%" : "") + source + (random.nextInt(4) > 0 ? "%" : ""),
+              0);
       String text = String.join("", fragments);
       String head = text.substring(0, text.lastIndexOf(' ') + 1);
       boolean isDecided = pattern.matchesEveryExtension(head);
       if (pattern.matches(text)) {
         matchCount++;
-        int headMask = findIndexedParts(pattern, head) & ~(isDecided ? 0 : pattern.getFinalPartMask());
-        assertThat(pattern.mayMatch(headMask | findIndexedParts(pattern, text.substring(head.length()))))
+        int headMask =
+            findIndexedParts(pattern, head) & ~(isDecided ? 0 : pattern.getFinalPartMask());
+        assertThat(
+                pattern.mayMatch(
+                    headMask | findIndexedParts(pattern, text.substring(head.length()))))
             .as("%s for '%s'", pattern, text)
             .isTrue();
       } else {
@@ -68,7 +73,8 @@ class TextPatternTest {
   void wordSearchAcceptsAnyChainOfAddresses() {
     String chain = Stream.generate(() -> "ex.org").limit(301).collect(Collectors.joining("@"));
 
-    assertThat(new TextPattern(TextPattern.Kind.PLAINTO_TSQUERY, "ex.org", 0).matches(chain)).isTrue();
+    assertThat(new TextPattern(TextPattern.Kind.PLAINTO_TSQUERY, "ex.org", 0).matches(chain))
+        .isTrue();
   }
 
   private static int findIndexedParts(TextPattern pattern, String text) {

@@ -1,7 +1,4 @@
 package io.docfed.source.version;
-import io.docfed.model.subquery.GroupTotals;
-import io.docfed.model.subquery.RowGrouping;
-import io.docfed.model.subquery.AggregateResult;
 
 import com.google.common.collect.Iterators;
 import io.docfed.model.catalog.FragmentView;
@@ -11,12 +8,15 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.AggregateResult;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.Column;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
+import io.docfed.model.subquery.GroupTotals;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Output;
+import io.docfed.model.subquery.RowGrouping;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
@@ -203,7 +203,8 @@ final class SnapshotRead {
     for (DocumentId id : selectMatches(aggregate.selection(), changedIds.getFirst())) {
       Row header =
           readsHeader
-              ? Iterators.getNext(readRows(id, Atom.of(source.views().getFirst().fragment()), null), null)
+              ? Iterators.getNext(
+                  readRows(id, Atom.of(source.views().getFirst().fragment()), null), null)
               : Row.of();
       Iterator<Row> rows = readRows(id, grouping.rows(), null);
       while (header != null && !totals.hasOverflowed() && rows.hasNext()) {
@@ -313,7 +314,9 @@ final class SnapshotRead {
   private Iterator<Row> readRows(DocumentId id, Atom atom, @Nullable Object afterKey) {
     FragmentView view = source.getView(atom.fragment());
     // A view's header has more fields than the global one, on which the atom may be.
-    RowProjection projection = new RowProjection(new Atom(view.fragment(), atom.filters()), view.fields(), Integer.MAX_VALUE);
+    RowProjection projection =
+        new RowProjection(
+            new Atom(view.fragment(), atom.filters()), view.fields(), Integer.MAX_VALUE);
     Iterator<Row> rows =
         new PatchedRows(store, changed, options.withHiddenRows(), id, projection, afterKey);
     return options.includesHiddenRows() ? rows : Iterators.filter(rows, view::selects);

@@ -137,8 +137,9 @@ public final class VersionedStore {
     Object result =
         switch (subquery) {
           case Subquery.Find find -> beginRead(find.selection(), options, pending).find(find);
-          case Subquery.Aggregate aggregate -> beginRead(aggregate.selection(), options, pending).aggregate(aggregate);
-case Subquery.Count(Selection selection) ->
+          case Subquery.Aggregate aggregate ->
+              beginRead(aggregate.selection(), options, pending).aggregate(aggregate);
+          case Subquery.Count(Selection selection) ->
               beginRead(selection, options, pending).count(selection);
           case Subquery.Bounds(Selection selection) ->
               beginRead(selection, options, pending).getBounds(selection);

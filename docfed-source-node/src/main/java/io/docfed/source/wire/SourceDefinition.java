@@ -41,8 +41,8 @@ public record SourceDefinition(Schema schema, Source source) {
   private static final int NULL_TAG = 1;
   private static final int LIST_TAG = 2;
   private static final int AGGREGATES_FLAG = 1;
-private static final int GROUPS_FLAG = 2;
-private static final int MAP_TAG = 3;
+  private static final int GROUPS_FLAG = 2;
+  private static final int MAP_TAG = 3;
 
   public static SourceDefinition of(Schema schema, Source source) {
     // The encoding omits the other settings, and spells every scalar option as text.
@@ -201,7 +201,9 @@ private static final int MAP_TAG = 3;
             });
     Codecs.writeList(output, capabilities.topKFields(), SourceDefinition::writeField);
     output.writeBoolean(capabilities.count());
-    output.writeByte((capabilities.aggregates() ? AGGREGATES_FLAG : 0) | (capabilities.groups() ? GROUPS_FLAG : 0));
+    output.writeByte(
+        (capabilities.aggregates() ? AGGREGATES_FLAG : 0)
+            | (capabilities.groups() ? GROUPS_FLAG : 0));
     output.writeVarLong(capabilities.maxBoundIds());
     output.writeBoolean(capabilities.scan());
     Codecs.writeList(output, capabilities.bindingFields(), SourceDefinition::writeField);
@@ -220,7 +222,12 @@ private static final int MAP_TAG = 3;
     Set<Field> topKFields = Set.copyOf(Codecs.readList(input, fieldReader));
     boolean count = input.readBoolean();
     int flags = input.readByte();
-    return new Capabilities(filters, topKFields, count, (flags & AGGREGATES_FLAG) != 0, (flags & GROUPS_FLAG) != 0,
+    return new Capabilities(
+        filters,
+        topKFields,
+        count,
+        (flags & AGGREGATES_FLAG) != 0,
+        (flags & GROUPS_FLAG) != 0,
         input.readVarInt(),
         input.readBoolean(),
         Set.copyOf(Codecs.readList(input, fieldReader)));

@@ -1,15 +1,11 @@
 package io.docfed.source.wire;
-import java.util.Objects;
-import io.docfed.model.expression.AggregateFunction;
-import io.docfed.model.subquery.RowGrouping;
-import io.docfed.model.subquery.AggregateResult;
-import io.docfed.model.expression.TextPattern;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.TextPattern;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -20,6 +16,7 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.AggregateResult;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.subquery.FetchResult;
@@ -27,6 +24,7 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.Output;
+import io.docfed.model.subquery.RowGrouping;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.StatisticsResult;
@@ -47,7 +45,7 @@ public final class SubqueryCodec {
   private static final int STATISTICS = 4;
   private static final int FIND_ANY = 5;
   private static final int FETCH_CHUNK = 6;
-private static final int AGGREGATE = 7;
+  private static final int AGGREGATE = 7;
   private static final int HEADER_VALUE = 0;
   private static final int ITEM_COUNT = 1;
   private static final int ITEM_SUM = 2;
@@ -178,14 +176,17 @@ private static final int AGGREGATE = 7;
   public static void writeGrouping(ByteWriter output, RowGrouping grouping) {
     writeAtom(output, grouping.rows());
     writeList(output, grouping.keyFields(), SubqueryCodec::writeGroupedField);
-    writeList(output, grouping.measures(), (_, measure) -> {
-      output.writeString(measure.function().name());
-      output.writeBoolean(measure.field() != null);
-      if (measure.field() != null) {
-        writeGroupedField(output, measure.field());
-      }
-    });
-writeList(output, grouping.dayFields(), SubqueryCodec::writeGroupedField);
+    writeList(
+        output,
+        grouping.measures(),
+        (_, measure) -> {
+          output.writeString(measure.function().name());
+          output.writeBoolean(measure.field() != null);
+          if (measure.field() != null) {
+            writeGroupedField(output, measure.field());
+          }
+        });
+    writeList(output, grouping.dayFields(), SubqueryCodec::writeGroupedField);
   }
 
   private static void writeGroupedField(ByteWriter output, Field field) {
@@ -250,8 +251,9 @@ writeList(output, grouping.dayFields(), SubqueryCodec::writeGroupedField);
               readList(() -> readList(this::readNextAtom)),
               input.readBoolean(),
               input.readVarInt());
-      case AGGREGATE -> new Subquery.Aggregate(readSelection(), readNextGrouping(), input.readVarInt());
-case COUNT -> new Subquery.Count(readSelection());
+      case AGGREGATE ->
+          new Subquery.Aggregate(readSelection(), readNextGrouping(), input.readVarInt());
+      case COUNT -> new Subquery.Count(readSelection());
       case BOUNDS -> new Subquery.Bounds(readSelection());
       case STATISTICS -> new Subquery.Statistics(input.readVarInt());
       default -> throw new IllegalArgumentException("unknown subquery tag " + tag);
@@ -329,7 +331,12 @@ case COUNT -> new Subquery.Count(readSelection());
     return new RowGrouping(
         rows,
         readList(() -> readGroupedField(rows)),
-        readList(() -> new RowGrouping.Measure(AggregateFunction.valueOf(input.readString()), input.readBoolean() ? readGroupedField(rows) : null)), readList(() -> readGroupedField(rows)));
+        readList(
+            () ->
+                new RowGrouping.Measure(
+                    AggregateFunction.valueOf(input.readString()),
+                    input.readBoolean() ? readGroupedField(rows) : null)),
+        readList(() -> readGroupedField(rows)));
   }
 
   private Field readGroupedField(Atom rows) {
@@ -387,7 +394,7 @@ case COUNT -> new Subquery.Count(readSelection());
       }
       case FetchChunkResult chunk -> chunk.write(output);
       case AggregateResult groups -> groups.write(output);
-case Long count -> output.writeVarLong(count);
+      case Long count -> output.writeVarLong(count);
       case IdRange bounds -> bounds.write(output);
       case StatisticsResult statistics -> statistics.write(output);
       default -> throw new IllegalArgumentException("not a subquery result: " + result.getClass());
@@ -413,7 +420,7 @@ case Long count -> output.writeVarLong(count);
           case Subquery.FetchChunk _ -> FetchChunkResult.read(input);
           case Subquery.Fetch _ -> FetchResult.read(input);
           case Subquery.Aggregate _ -> AggregateResult.read(input);
-case Subquery.Count _ -> input.readVarLong();
+          case Subquery.Count _ -> input.readVarLong();
           case Subquery.Bounds _ -> IdRange.read(input);
           case Subquery.Statistics _ -> StatisticsResult.read(input);
         };

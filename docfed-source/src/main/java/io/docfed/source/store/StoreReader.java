@@ -1,13 +1,13 @@
 package io.docfed.source.store;
-import java.util.function.Supplier;
-import io.docfed.model.subquery.AggregateResult;
 
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.AggregateResult;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.StatisticsResult;
 import io.docfed.model.subquery.Subquery;
+import java.util.function.Supplier;
 
 /**
  * Answers subqueries from a store's latest applied state, on many threads.
@@ -31,7 +31,8 @@ public interface StoreReader extends AutoCloseable {
    * Only the embedded store implements this. It reads one state, and calls optionsSupplier once,
    * after it has chosen that state.
    */
-  default AggregateResult aggregate(Subquery.Aggregate aggregate, Supplier<ReadOptions> optionsSupplier) {
+  default AggregateResult aggregate(
+      Subquery.Aggregate aggregate, Supplier<ReadOptions> optionsSupplier) {
     throw new UnsupportedOperationException("this store cannot compute " + aggregate.grouping());
   }
 

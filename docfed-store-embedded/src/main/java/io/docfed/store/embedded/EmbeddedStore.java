@@ -1,13 +1,10 @@
 package io.docfed.store.embedded;
-import io.docfed.store.embedded.search.Aggregator;
-import java.util.function.Supplier;
-import io.docfed.model.subquery.AggregateResult;
-import io.docfed.model.expression.WorkMeter;
 
 import com.google.common.annotations.VisibleForTesting;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.AggregateResult;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Selection;
@@ -20,6 +17,7 @@ import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreWrite;
 import io.docfed.storage.DurableFiles;
 import io.docfed.storage.RocksDirectories;
+import io.docfed.store.embedded.search.Aggregator;
 import io.docfed.store.embedded.search.Fetcher;
 import io.docfed.store.embedded.search.ReadContext;
 import io.docfed.store.embedded.search.Sampler;
@@ -37,6 +35,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * A store of immutable, memory-mapped segments and a small delta of changed documents. Each read
@@ -125,8 +124,10 @@ final class EmbeddedStore implements Store {
   }
 
   @Override
-  public AggregateResult aggregate(Subquery.Aggregate aggregate, Supplier<ReadOptions> optionsSupplier) {
-    return runRead(optionsSupplier, (state, context) -> new Aggregator(state, aggregate, context).aggregate());
+  public AggregateResult aggregate(
+      Subquery.Aggregate aggregate, Supplier<ReadOptions> optionsSupplier) {
+    return runRead(
+        optionsSupplier, (state, context) -> new Aggregator(state, aggregate, context).aggregate());
   }
 
   @Override
@@ -294,12 +295,19 @@ final class EmbeddedStore implements Store {
     return runRead(() -> options, reader);
   }
 
-  private <T> T runRead(Supplier<ReadOptions> optionsSupplier, BiFunction<StoreState, ReadContext, T> reader) {
+  private <T> T runRead(
+      Supplier<ReadOptions> optionsSupplier, BiFunction<StoreState, ReadContext, T> reader) {
     scrubber.verifyChecksums();
     try (StateHolder.Lease lease = holder.acquire()) {
       ReadOptions options = optionsSupplier.get();
-// The meter ends a text filter at the deadline.
-return WorkMeter.getCurrent(options.deadline()).runMetered(() -> directory.validator().runRead(() -> reader.apply(lease.state(), new ReadContext(options, prefetcher))));
+      // The meter ends a text filter at the deadline.
+      return WorkMeter.getCurrent(options.deadline())
+          .runMetered(
+              () ->
+                  directory
+                      .validator()
+                      .runRead(
+                          () -> reader.apply(lease.state(), new ReadContext(options, prefetcher))));
     }
   }
 }

@@ -322,7 +322,8 @@ class EmbeddedStoreTest {
         new Source(
             source.name(),
             source.views(),
-            new Capabilities(all.filters(), all.topKFields(), true, true, true, 1000, false, Set.of()),
+            new Capabilities(
+                all.filters(), all.topKFields(), true, true, true, 1000, false, Set.of()),
             false,
             1,
             1,

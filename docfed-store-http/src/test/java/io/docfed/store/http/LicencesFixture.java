@@ -86,7 +86,10 @@ abstract class LicencesFixture {
         new Capabilities(
             Map.of(status, Set.of(FieldFilter.Operator.EQUALITY)),
             Set.of(),
-            true, false, false, 1000,
+            true,
+            false,
+            false,
+            1000,
             bindingFields == null,
             bindingFields == null ? Set.of() : bindingFields);
     Source source =

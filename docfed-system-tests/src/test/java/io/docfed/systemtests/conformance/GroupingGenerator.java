@@ -59,25 +59,26 @@ final class GroupingGenerator {
             String.join(", ", columns),
             table.isHeader() ? "" : " JOIN " + table.name() + " t USING (dossier_id)",
             String.join(" AND ", filters),
-            keys.isEmpty() ? "" : " GROUP BY " + positions + " ORDER BY " + positions + " LIMIT 300");
+            keys.isEmpty()
+                ? ""
+                : " GROUP BY " + positions + " ORDER BY " + positions + " LIMIT 300");
   }
 
   private String generateKey() {
     Column column = pickColumn();
-    return pick(
-            switch (column.attribute().type()) {
-              case TEXT -> List.of("%s", "%s", "%s", "left(%s, 2)", "%s IS NULL");
-              case TIMESTAMP ->
-                  List.of(
-                      "%s",
-                      "%s::date",
-                      "date_trunc('month', %s)",
-                      "date_trunc('hour', %s)",
-                      "extract(dow FROM %s)",
-                      "to_char(%s, 'YYYY-MM')");
-              case INTEGER -> List.of("%s", "%s / 3");
-              default -> List.of("%s");
-            })
+    return pick(switch (column.attribute().type()) {
+          case TEXT -> List.of("%s", "%s", "%s", "left(%s, 2)", "%s IS NULL");
+          case TIMESTAMP ->
+              List.of(
+                  "%s",
+                  "%s::date",
+                  "date_trunc('month', %s)",
+                  "date_trunc('hour', %s)",
+                  "extract(dow FROM %s)",
+                  "to_char(%s, 'YYYY-MM')");
+          case INTEGER -> List.of("%s", "%s / 3");
+          default -> List.of("%s");
+        })
         .formatted(column.name());
   }
 

@@ -1,35 +1,35 @@
 package io.docfed.systemtests.conformance;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.docfed.systemtests.fixture.ApiClient;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.systemtests.conformance.ComparedSystems.Session;
+import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.Json;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Compares searches and groupings with PostgreSQL on enough documents that segments have indexes. The properties
- * conformance.seed and conformance.count choose other or more statements.
+ * Compares searches and groupings with PostgreSQL on enough documents that segments have indexes.
+ * The properties conformance.seed and conformance.count choose other or more statements.
  */
 class IndexConformanceTest {
   private static final long FIRST_SEED = Long.getLong("conformance.seed", 0);
@@ -42,7 +42,10 @@ class IndexConformanceTest {
       "SELECT dossier_id FROM dossiers d WHERE carrier = 'C1' AND status = 'HELD' AND EXISTS (SELECT 1 FROM d.line_items WHERE to_tsvector('simple', description) @@ plainto_tsquery('simple', 'steel'))";
   private static ComparedSystems systems;
 
-  /** The tariff office and the labs index their texts, and the ports do not. All but the treasury group rows. */
+  /**
+   * The tariff office and the labs index their texts, and the ports do not. All but the treasury
+   * group rows.
+   */
   @BeforeAll
   static void startBothSystems() throws Exception {
     ObjectNode federation = new CustomsConfig(3).toTree();
@@ -83,8 +86,12 @@ class IndexConformanceTest {
   @ParameterizedTest
   @CsvSource({"true, texts", "false, tariff"})
   void storeGroupsTheItems(boolean usesViews, String storeName) {
-    String sql = "EXPLAIN ANALYZE SELECT left(hs_code, 2), sum(duty) FILTER (WHERE origin_country = 'CN') FROM line_items GROUP BY 1";
-    ApiResponse plan = systems.getClient(0, VIEW_SESSION).sendQuery(ApiClient.createQuery(sql).put("use_views", usesViews));
+    String sql =
+        "EXPLAIN ANALYZE SELECT left(hs_code, 2), sum(duty) FILTER (WHERE origin_country = 'CN') FROM line_items GROUP BY 1";
+    ApiResponse plan =
+        systems
+            .getClient(0, VIEW_SESSION)
+            .sendQuery(ApiClient.createQuery(sql).put("use_views", usesViews));
 
     assertThat(plan.getColumn("QUERY PLAN"))
         .anyMatch(line -> line.contains(storeName + ": aggregate "))
@@ -95,7 +102,8 @@ class IndexConformanceTest {
   void amendmentsDoNotChangeTheAnswersAtAnEarlierSnapshot() throws Exception {
     Map<GeneratedStatement, List<List<String>>> answers = new LinkedHashMap<>();
     for (long seed = FIRST_SEED; seed < FIRST_SEED + STATEMENT_COUNT / 3; seed++) {
-      GeneratedStatement statement = seed % 3 == 0 ? SEARCHES.generate(seed) : GroupingGenerator.generate(seed);
+      GeneratedStatement statement =
+          seed % 3 == 0 ? SEARCHES.generate(seed) : GroupingGenerator.generate(seed);
       answers.put(statement, systems.queryPostgres(statement.postgresSql(), VIEW_SESSION));
     }
     ApiClient client = systems.getClient(0, VIEW_SESSION);
@@ -114,8 +122,12 @@ class IndexConformanceTest {
         answers.forEach(
             (statement, expected) -> {
               for (boolean usesViews : List.of(true, false)) {
-                ObjectNode request = ComparedSystems.createRequest(statement, DOCUMENT_COUNT, new Session("UTC", usesViews, false));
-                assertThat(ComparedSystems.formatPages(client.fetchAllPages(request.put("snapshot", snapshot))))
+                ObjectNode request =
+                    ComparedSystems.createRequest(
+                        statement, DOCUMENT_COUNT, new Session("UTC", usesViews, false));
+                assertThat(
+                        ComparedSystems.formatPages(
+                            client.fetchAllPages(request.put("snapshot", snapshot))))
                     .as("%s, use_views %s", statement.docfedSql(), usesViews)
                     .isEqualTo(expected);
               }
@@ -147,7 +159,8 @@ class IndexConformanceTest {
     try {
       int completeCount = 0;
       for (long seed = FIRST_SEED; seed < FIRST_SEED + STATEMENT_COUNT / 4; seed++) {
-        GeneratedStatement statement = seed % 2 == 0 ? SEARCHES.generate(seed) : GroupingGenerator.generate(seed);
+        GeneratedStatement statement =
+            seed % 2 == 0 ? SEARCHES.generate(seed) : GroupingGenerator.generate(seed);
         Session session = createSession(seed);
         ApiResponse answer =
             systems

@@ -38,7 +38,10 @@ final class RowGroupings {
         aggregation.headerFields(),
         totals.stream()
             .map(ItemTotal::summedField)
-            .map(field -> new RowGrouping.Measure(field == null ? AggregateFunction.COUNT : AggregateFunction.SUM, field))
+            .map(
+                field ->
+                    new RowGrouping.Measure(
+                        field == null ? AggregateFunction.COUNT : AggregateFunction.SUM, field))
             .toList());
   }
 

@@ -1,5 +1,4 @@
 package io.docfed.view.query;
-import io.docfed.model.subquery.RowGrouping;
 
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.catalog.Federation;
@@ -7,6 +6,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.RowGrouping;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.view.PinnedSlice;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the partial groups of one call, slice by slice. The store aggregates a whole slice at
- * once, unless it cannot evaluate the condition or has too many groups. It then gets windows of ids.
+ * once, unless it cannot evaluate the condition or has too many groups. It then gets windows of
+ * ids.
  */
 final class SliceAggregation implements SliceVisitor.SliceTask {
   private static final int MAX_WINDOW_SIZE = 32_768;

@@ -18,7 +18,6 @@ import io.docfed.model.expression.Expression;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
-import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.SourceCosts;
 import io.docfed.model.subquery.Subquery;
@@ -28,9 +27,7 @@ import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.view.PinnedSlice;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A view as a federation of one source, over which the mediator's operators search one slice. */
@@ -43,10 +40,10 @@ final class SliceFederation {
 
   private final Source source;
   private final Federation federation;
-  
+
   private final RangeNarrower narrower = new RangeNarrower();
 
-  SliceFederation( MaterializedView view) {
+  SliceFederation(MaterializedView view) {
     Source stored = view.source();
     List<Field> fields = stored.views().stream().flatMap(part -> part.fields().stream()).toList();
     source =

@@ -1,5 +1,4 @@
 package io.docfed.view.query;
-import java.util.function.Function;
 
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.admission.AdmissionLimits;
@@ -24,6 +23,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -32,9 +32,9 @@ import java.util.stream.Stream;
  */
 final class SliceVisitor {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-private static final int PARTS_PER_CORE = 3;
-private static final int MIN_SCANNED_PART_SIZE = 1 << 15;
-private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final int PARTS_PER_CORE = 3;
+  private static final int MIN_SCANNED_PART_SIZE = 1 << 15;
+  private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   /** Platform threads, so that the operating system lets light calls preempt them. */
   private static final ExecutorService HELPERS =
@@ -116,8 +116,12 @@ private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   /** For work that reads all slices: divides them evenly, and uses every idle core at once. */
   void visitAllInParallel(SliceTask work) {
-    long documentCount = remainingSlices.stream().mapToLong(slice -> (long) slice.getStatistics().getDocumentCount()).sum();
-    long documentsPerPart = Math.max(MIN_SCANNED_PART_SIZE, documentCount / (PARTS_PER_CORE * CORE_COUNT));
+    long documentCount =
+        remainingSlices.stream()
+            .mapToLong(slice -> (long) slice.getStatistics().getDocumentCount())
+            .sum();
+    long documentsPerPart =
+        Math.max(MIN_SCANNED_PART_SIZE, documentCount / PARTS_PER_CORE / CORE_COUNT);
     if (documentCount >= 2L * MIN_SCANNED_PART_SIZE) {
       splitSlices(slice -> SlicePart.split(slice, documentsPerPart));
       startHelpers(CORE_COUNT - 1, work);
@@ -138,10 +142,10 @@ private static final long SERIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   /** Divides the slices that have not started into parts. No helper may have started. */
   void splitSlices() {
-splitSlices(SlicePart::split);
-}
+    splitSlices(SlicePart::split);
+  }
 
-private void splitSlices(Function<PinnedSlice, List<PinnedSlice>> splitter) {
+  private void splitSlices(Function<PinnedSlice, List<PinnedSlice>> splitter) {
     if (!isSplit) {
       isSplit = true;
       List<PinnedSlice> slices = List.copyOf(remainingSlices);

@@ -1,7 +1,6 @@
 package io.docfed.view.query;
 
 import io.docfed.mediator.read.Scan;
-import io.docfed.model.expression.AggregateFunction;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -21,7 +20,6 @@ import io.docfed.source.wire.SubqueryCodec;
 import io.docfed.view.ViewReader;
 import io.docfed.view.summary.HeaderBounds;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

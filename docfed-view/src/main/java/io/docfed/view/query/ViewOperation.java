@@ -1,10 +1,10 @@
 package io.docfed.view.query;
-import io.docfed.model.subquery.RowGrouping;
 
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.Order;
+import io.docfed.model.subquery.RowGrouping;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;

@@ -1,9 +1,4 @@
 package io.docfed.view.query;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import io.docfed.model.value.Row;
-import io.docfed.mediator.read.RowAggregation;
-import io.docfed.model.subquery.RowGrouping;
 
 import com.google.common.base.Suppliers;
 import io.docfed.mediator.fetch.BindJoin;
@@ -12,6 +7,7 @@ import io.docfed.mediator.fetch.SubqueryRunner;
 import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
+import io.docfed.mediator.read.RowAggregation;
 import io.docfed.mediator.search.FederatedSearch;
 import io.docfed.mediator.search.MatchStream;
 import io.docfed.mediator.search.ViewAccess;
@@ -24,11 +20,15 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.subquery.RowGrouping;
+import io.docfed.model.value.Row;
 import io.docfed.planner.rewrite.Condition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the views for each search and fetch of one query. */
@@ -70,7 +70,10 @@ final class ViewSession implements ViewAccess.Session {
     aggregate(
         condition,
         new AggregateRequest(
-            new RowGrouping(Atom.of(federation.getSchema().getHeader()), List.of(), List.of(new RowGrouping.Measure(AggregateFunction.COUNT, null))),
+            new RowGrouping(
+                Atom.of(federation.getSchema().getHeader()),
+                List.of(),
+                List.of(new RowGrouping.Measure(AggregateFunction.COUNT, null))),
             group -> total.add((Long) Objects.requireNonNull(group.get(0))),
             (search, part) -> total.add(search.count(part))));
     return total.sum();
@@ -80,7 +83,11 @@ final class ViewSession implements ViewAccess.Session {
   public void aggregateHeaders(
       HeaderAggregation aggregation, Condition condition, ItemAggregation.Sink sink) {
     RowGrouping grouping = RowGroupings.convert(aggregation, federation.getSchema().getHeader());
-    aggregate(condition, new AggregateRequest(grouping, RowGroupings.adaptSink(grouping, sink),
+    aggregate(
+        condition,
+        new AggregateRequest(
+            grouping,
+            RowGroupings.adaptSink(grouping, sink),
             (search, part) -> search.aggregateHeaders(aggregation, part, sink)));
   }
 
@@ -93,13 +100,17 @@ final class ViewSession implements ViewAccess.Session {
         new AggregateRequest(
             grouping,
             RowGroupings.adaptSink(grouping, sink),
-            prunePartitions(condition, (search, part) -> search.aggregateItems(aggregation, part, sink))));
+            prunePartitions(
+                condition, (search, part) -> search.aggregateItems(aggregation, part, sink))));
   }
 
   @Override
   public boolean holdsRows(RowGrouping grouping, Condition condition) {
     ViewChoice choice =
-        chooseView(condition, new OutputRequirements(grouping.listFields(), true), federation.getMaterializedViews());
+        chooseView(
+            condition,
+            new OutputRequirements(grouping.listFields(), true),
+            federation.getMaterializedViews());
     return choice != null && choice.holdsOutput();
   }
 
@@ -110,7 +121,8 @@ final class ViewSession implements ViewAccess.Session {
         new AggregateRequest(
             aggregation.grouping(),
             sink,
-            prunePartitions(condition, (search, part) -> search.aggregateRows(aggregation, part, sink))));
+            prunePartitions(
+                condition, (search, part) -> search.aggregateRows(aggregation, part, sink))));
   }
 
   /** The header filters exclude the partitions that could not compute the aggregates. */

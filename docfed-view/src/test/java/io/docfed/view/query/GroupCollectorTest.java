@@ -1,16 +1,14 @@
 package io.docfed.view.query;
-import io.docfed.model.schema.Fragment;
-import io.docfed.model.value.Row;
-import io.docfed.model.subquery.Atom;
-import io.docfed.model.subquery.RowGrouping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
-import io.docfed.model.schema.Field;
-import io.docfed.model.subquery.Column;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.RowGrouping;
+import io.docfed.model.value.Row;
 import io.docfed.rpc.Transport;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -36,7 +34,9 @@ class GroupCollectorTest {
   @ValueSource(strings = {"x", "語"})
   void responseFitsOneMessageAndLeavesTheOtherSlicesPending(String character) {
     String remark = character.repeat(500_000);
-    GroupCollector collector = new GroupCollector(new RowGrouping(Atom.of(HEADER), List.of(HEADER.fields().getLast()), List.of()));
+    GroupCollector collector =
+        new GroupCollector(
+            new RowGrouping(Atom.of(HEADER), List.of(HEADER.fields().getLast()), List.of()));
     for (int index = 0; index < THREAD_COUNT; index++) {
       collector.addSlice(createRange(index), List.of(Row.of(remark + index)), null);
     }

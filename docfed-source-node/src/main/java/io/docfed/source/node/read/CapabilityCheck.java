@@ -46,7 +46,7 @@ public final class CapabilityCheck {
         checkSelection(selection);
       }
       case Subquery.Aggregate aggregate -> checkGroups(aggregate);
-case Subquery.Bounds(Selection selection) -> checkSelection(selection);
+      case Subquery.Bounds(Selection selection) -> checkSelection(selection);
       case Subquery.Statistics(int sampleSize) ->
           checkLimit("sampled rows", sampleSize, MAX_SAMPLE_SIZE);
     }

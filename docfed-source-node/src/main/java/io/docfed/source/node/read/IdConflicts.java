@@ -78,8 +78,9 @@ public record IdConflicts(Map<String, IdList> idsByHolder) {
                 case Subquery.Find _, Subquery.FindAny _ ->
                     ((FindResult) result).ids().intersect(ids);
                 case Subquery.Fetch _ -> ((FetchResult) result).getIdsWithRows().intersect(ids);
-                case Subquery.Aggregate aggregate -> findSelectedId(aggregate.selection(), ids, store);
-case Subquery.Count(Selection selection) -> findSelectedId(selection, ids, store);
+                case Subquery.Aggregate aggregate ->
+                    findSelectedId(aggregate.selection(), ids, store);
+                case Subquery.Count(Selection selection) -> findSelectedId(selection, ids, store);
                 default -> IdList.EMPTY;
               };
           if (!usedIds.isEmpty()) {

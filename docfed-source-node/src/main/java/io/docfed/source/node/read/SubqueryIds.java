@@ -14,7 +14,7 @@ public record SubqueryIds(List<Selection> selections) {
         switch (subquery) {
           case Subquery.Find find -> List.of(find.selection());
           case Subquery.Aggregate aggregate -> List.of(aggregate.selection());
-case Subquery.Count(Selection selection) -> List.of(selection);
+          case Subquery.Count(Selection selection) -> List.of(selection);
           case Subquery.Bounds(Selection selection) -> List.of(selection);
           case Subquery.Fetch fetch -> List.of(Selection.of().withIds(fetch.ids()));
           case Subquery.FetchChunk chunk -> List.of(Selection.of().withIds(chunk.fetch().ids()));

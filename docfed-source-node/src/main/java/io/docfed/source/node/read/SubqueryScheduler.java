@@ -206,7 +206,7 @@ final class SubqueryScheduler implements AutoCloseable {
                   * 2
               + (fetch.afterKey() == null ? 0 : 1);
       case Subquery.Aggregate aggregate -> hashShape(aggregate.selection()) * 43 + 5;
-case Subquery.Count(Selection selection) -> hashShape(selection) * 37 + 1;
+      case Subquery.Count(Selection selection) -> hashShape(selection) * 37 + 1;
       case Subquery.Bounds(Selection selection) -> hashShape(selection) * 41 + 2;
       case Subquery.Statistics _ -> 3;
       case Subquery.FetchChunk _ -> 4;

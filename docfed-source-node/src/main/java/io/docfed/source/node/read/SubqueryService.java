@@ -1,5 +1,4 @@
 package io.docfed.source.node.read;
-import io.docfed.model.subquery.AggregateResult;
 
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -9,6 +8,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.AggregateResult;
 import io.docfed.model.subquery.Column;
 import io.docfed.model.subquery.FetchChunkResult;
 import io.docfed.model.subquery.FetchResult;
@@ -155,7 +155,8 @@ public final class SubqueryService implements AutoCloseable {
             source.readOnly() ? 0 : header.lastCommit(),
             header.includesHiddenRows(),
             conflicts,
-            header.reportsConflicts() && !(subquery instanceof Subquery.Count || subquery instanceof Subquery.Aggregate));
+            header.reportsConflicts()
+                && !(subquery instanceof Subquery.Count || subquery instanceof Subquery.Aggregate));
     state.readAfterCommit(
         request.lastCommit,
         call.getDeadline(),
@@ -182,7 +183,7 @@ public final class SubqueryService implements AutoCloseable {
       case Subquery.FetchChunk chunk ->
           FetchChunkResult.of(chunk, new FetchResult.Builder(chunk.fetch()).build());
       case Subquery.Aggregate _ -> AggregateResult.EMPTY;
-case Subquery.Count _ -> 0L;
+      case Subquery.Count _ -> 0L;
       case Subquery.Bounds _ -> emptyRange;
       case Subquery.Statistics _ ->
           throw new IllegalArgumentException("statistics have no snapshot");

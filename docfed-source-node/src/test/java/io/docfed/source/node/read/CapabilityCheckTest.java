@@ -36,7 +36,10 @@ class CapabilityCheckTest {
                       Orders.PRICE,
                       Set.of(FieldFilter.Operator.RANGE)),
                   Set.of(),
-                  false, false, false, 2,
+                  false,
+                  false,
+                  false,
+                  2,
                   false,
                   Set.of(Orders.CODE)),
               1));

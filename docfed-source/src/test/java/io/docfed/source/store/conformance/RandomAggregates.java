@@ -73,7 +73,9 @@ public final class RandomAggregates {
     return new RowGrouping(
         rows,
         keys,
-        Stream.generate(() -> nextMeasure(documents.pick(fields))).limit(random.nextInt(4)).toList(),
+        Stream.generate(() -> nextMeasure(documents.pick(fields)))
+            .limit(random.nextInt(4))
+            .toList(),
         keys.stream()
             .filter(key -> key.type().equals(DataType.TIMESTAMP) && random.nextBoolean())
             .toList());
@@ -100,8 +102,10 @@ public final class RandomAggregates {
               grouping.keyFields().stream()
                   .map(
                       field ->
-                          grouping.dayFields().contains(field) && values.apply(field) instanceof Long time
-                              ? Math.floorDiv(time, RowGrouping.MICROSECONDS_PER_DAY) * RowGrouping.MICROSECONDS_PER_DAY
+                          grouping.dayFields().contains(field)
+                                  && values.apply(field) instanceof Long time
+                              ? Math.floorDiv(time, RowGrouping.MICROSECONDS_PER_DAY)
+                                  * RowGrouping.MICROSECONDS_PER_DAY
                               : values.apply(field))
                   .toList();
           rowsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(values);
@@ -119,7 +123,8 @@ public final class RandomAggregates {
     return groups;
   }
 
-  private static Object computeMeasure(RowGrouping.Measure measure, List<Function<Field, Object>> rows) {
+  private static Object computeMeasure(
+      RowGrouping.Measure measure, List<Function<Field, Object>> rows) {
     Stream<Object> values =
         rows.stream()
             .map(row -> measure.field() == null ? row : row.apply(measure.field()))
@@ -128,7 +133,11 @@ public final class RandomAggregates {
       case COUNT -> values.count();
       case MIN -> values.min(Values::compare).orElse(null);
       case MAX -> values.max(Values::compare).orElse(null);
-      default -> values.map(value -> BigInteger.valueOf((Long) value)).reduce(BigInteger::add).orElse(null);
+      default ->
+          values
+              .map(value -> BigInteger.valueOf((Long) value))
+              .reduce(BigInteger::add)
+              .orElse(null);
     };
   }
 

@@ -1,6 +1,6 @@
 package io.docfed.store.embedded.search;
-import io.docfed.model.expression.WorkMeter;
 
+import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.id.IdList;
 import io.docfed.source.store.HeaderPrefilter;
 import io.docfed.source.store.ReadOptions;
@@ -19,7 +19,7 @@ public final class ReadContext {
 
   private static final int WORK_PER_SCANNED_ROW = 4;
 
-private final ReadOptions options;
+  private final ReadOptions options;
   private final Prefetcher prefetcher;
   private int uncheckedRowCount;
   private @Nullable DocumentSource excludingSource;

@@ -120,7 +120,7 @@ public final class BatchAggregator {
             ? null
             : CodedColumn.of(holder.getColumn(field));
     // A column without values has the largest code -1.
-return column == null || Long.compareUnsigned(column.maxCode(), MAX_CODE) > 0
+    return column == null || Long.compareUnsigned(column.maxCode(), MAX_CODE) > 0
         ? null
         : new Input(column, field.isHeaderField());
   }
@@ -143,17 +143,18 @@ return column == null || Long.compareUnsigned(column.maxCode(), MAX_CODE) > 0
     if (headers != null) {
       headers.getRowSection().verifyAscendingRows(ordinals, count);
     }
-    int[] headerRows = headers != null ? ordinals : rows;
+
     if (!keys.isEmpty() || groupsByKey != null) {
-      computeKeys(rows, headerRows, count);
+      computeKeys(rows, ordinals, count);
       assignGroups(count);
     }
     countRows(count);
     for (Measure measure : measures) {
-      if (measure.input() != null && measure.accumulator() != null) {
-        measure
-            .accumulator()
-            .add(measure.input().isHeaderField() ? headerRows : rows, groups, count, codes);
+      if (measure.input() != null
+          && measure.accumulator() != null
+          && measure.accumulator().needsCodes()) {
+        readCodes(measure.input(), rows, ordinals, count, codes);
+        measure.accumulator().add(codes, groups, count);
       }
     }
     if (hashedKeys.size() > totals.getMaxGroupCount()) {
@@ -161,11 +162,18 @@ return column == null || Long.compareUnsigned(column.maxCode(), MAX_CODE) > 0
     }
   }
 
-  private void computeKeys(int[] rows, int[] headerRows, int count) {
+  private void readCodes(Input input, int[] rows, int[] ordinals, int count, long[] target) {
+    if (headers != null && input.isHeaderField()) {
+      input.column().read(ordinals, count, false, target);
+    } else {
+      input.column().read(rows, count, rows[count - 1] - rows[0] == count - 1, target);
+    }
+  }
+
+  private void computeKeys(int[] rows, int[] ordinals, int count) {
     for (int index = 0; index < keys.size(); index++) {
       Input key = keys.get(index);
-      key.column()
-          .read(key.isHeaderField() ? headerRows : rows, count, index == 0 ? batchKeys : codes);
+      readCodes(key, rows, ordinals, count, index == 0 ? batchKeys : codes);
       long radix = key.getRadix();
       for (int i = 0; index > 0 && i < count; i++) {
         batchKeys[i] = batchKeys[i] * radix + codes[i];

@@ -1,4 +1,5 @@
 package io.docfed.store.embedded.segment;
+
 import java.nio.ByteBuffer;
 
 /** An unsigned code at the same position in each fixed-width row. Each code is set at most once. */
@@ -32,8 +33,8 @@ record BitField(Memory memory, long offset, int stride, int shift, long mask) {
     return (memory.getUnverifiedLong(getAddress(row)) >>> shift) & mask;
   }
 
-  /** Sets target to the codes of one or more ascending rows. Requires what {@link #getUnverified} does. */
-  void gatherUnverified(int[] rows, int count, long[] target) {
+  /** Sets target to the codes of the rows. Requires what {@link #getUnverified} does. */
+  void gatherUnverified(int[] rows, int count, boolean areConsecutive, long[] target) {
     ByteBuffer buffer = memory.buffer();
     if (buffer == null) {
       for (int i = 0; i < count; i++) {
@@ -42,7 +43,7 @@ record BitField(Memory memory, long offset, int stride, int shift, long mask) {
       return;
     }
     int start = (int) offset;
-    if (rows[count - 1] - rows[0] == count - 1) {
+    if (areConsecutive) {
       for (int i = 0, address = start + rows[0] * stride; i < count; i++, address += stride) {
         target[i] = (buffer.getLong(address) >>> shift) & mask;
       }

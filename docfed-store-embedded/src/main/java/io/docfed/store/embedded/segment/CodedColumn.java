@@ -1,7 +1,6 @@
 package io.docfed.store.embedded.segment;
-import java.util.Objects;
-import io.docfed.model.subquery.RowGrouping;
 
+import io.docfed.model.subquery.RowGrouping;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,8 @@ record CodedColumn(
     long maxCode,
     boolean hasNulls,
     @Nullable BitField nullFlags,
-    long dayOffset, LongFunction<Object> decoder) {
+    long dayOffset,
+    LongFunction<Object> decoder) {
 
   /** Returns null for a column of literals. */
   static @Nullable CodedColumn of(StoredColumn column) {
@@ -28,7 +28,9 @@ record CodedColumn(
               strings.getEntryCodes(),
               strings.getEntries().size() - 1L,
               strings.hasNulls(),
-              null, -1, code -> strings.getEntries().getString((int) code));
+              null,
+              -1,
+              code -> strings.getEntries().getString((int) code));
       case TextColumn _ -> null;
     };
   }
@@ -37,11 +39,11 @@ record CodedColumn(
    * Sets target to the codes of verified rows, with maxCode + 1 for null. That must not wrap to the
    * code of a value.
    */
-  void read(int[] rows, int count, long[] target) {
-    codes.gatherUnverified(rows, count, target);
-for (int i = 0; dayOffset >= 0 && i < count; i++) {
-target[i] = (target[i] + dayOffset) / RowGrouping.MICROSECONDS_PER_DAY;
-}
+  void read(int[] rows, int count, boolean areConsecutive, long[] target) {
+    codes.gatherUnverified(rows, count, areConsecutive, target);
+    for (int i = 0; dayOffset >= 0 && i < count; i++) {
+      target[i] = (target[i] + dayOffset) / RowGrouping.MICROSECONDS_PER_DAY;
+    }
     for (int i = 0; nullFlags != null && i < count; i++) {
       target[i] += nullFlags.getUnverified(rows[i]) * (maxCode + 1);
     }
@@ -49,10 +51,15 @@ target[i] = (target[i] + dayOffset) / RowGrouping.MICROSECONDS_PER_DAY;
 
   /** Returns this TIMESTAMP column with one code for each day. */
   CodedColumn truncateToDays() {
-    
+
     long min = (Long) decoder.apply(0);
     long offset = Math.floorMod(min, RowGrouping.MICROSECONDS_PER_DAY);
-    return new CodedColumn(codes, (maxCode + offset) / RowGrouping.MICROSECONDS_PER_DAY, hasNulls, nullFlags, offset,
+    return new CodedColumn(
+        codes,
+        (maxCode + offset) / RowGrouping.MICROSECONDS_PER_DAY,
+        hasNulls,
+        nullFlags,
+        offset,
         day -> min - offset + day * RowGrouping.MICROSECONDS_PER_DAY);
   }
 

@@ -31,23 +31,24 @@ final class MeasureAccumulator {
     nullCounts = Arrays.copyOf(nullCounts, column.hasNulls() ? groupCapacity : 0);
   }
 
-  /** Adds verified rows, and overwrites the buffer. */
-  void add(int[] rows, int[] groups, int count, long[] buffer) {
-    if (function == AggregateFunction.COUNT && !column.hasNulls()) {
-      return;
-    }
-    column.read(rows, count, buffer);
+  /** Returns false if the rows of each group determine the result. */
+  boolean needsCodes() {
+    return function != AggregateFunction.COUNT || column.hasNulls();
+  }
+
+  /** Adds the codes of a batch, and may overwrite them. */
+  void add(long[] buffer, int[] groups, int count) {
     if (column.hasNulls()) {
       replaceNulls(groups, count, buffer);
     }
     switch (function) {
       case SUM -> {
-if (values.length == 1) {
-addToOnlySum(count, buffer);
-} else {
-addSums(groups, count, buffer);
-}
-}
+        if (values.length == 1) {
+          addToOnlySum(count, buffer);
+        } else {
+          addSums(groups, count, buffer);
+        }
+      }
       case MIN -> addExtremes(groups, count, buffer, column.maxCode(), -1);
       case MAX -> addExtremes(groups, count, buffer, 0, 1);
       default -> {}

@@ -46,7 +46,8 @@ public final class NumberColumn implements StoredColumn {
   }
 
   CodedColumn getCodedColumn() {
-    return new CodedColumn(codes, max - min, hasNulls, hasNulls ? nullFlags : null, -1, code -> min + code);
+    return new CodedColumn(
+        codes, max - min, hasNulls, hasNulls ? nullFlags : null, -1, code -> min + code);
   }
 
   long getMin() {

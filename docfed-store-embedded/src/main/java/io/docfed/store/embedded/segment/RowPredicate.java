@@ -33,11 +33,11 @@ interface RowPredicate {
     @Override
     public int filter(int[] rows, int count) {
       field.verify(rows, count);
-return filterVerified(rows, count);
-}
+      return filterVerified(rows, count);
+    }
 
-@Override
-public int filterVerified(int[] rows, int count) {
+    @Override
+    public int filterVerified(int[] rows, int count) {
       int matchCount = 0;
       for (int i = 0; i < count; i++) {
         int row = rows[i];

@@ -52,7 +52,8 @@ public final class RowSection {
   /** Like {@link #verifyRows}, with one range if the rows are close together. */
   void verifyAscendingRows(int[] rows, int count) {
     long byteCount = (rows[count - 1] - rows[0] + 1L) * stride;
-    if (byteCount <= (long) count * CACHE_LINE_BYTES || memory.isResident(getAddress(rows[0]), byteCount)) {
+    if (byteCount <= (long) count * CACHE_LINE_BYTES
+        || memory.isResident(getAddress(rows[0]), byteCount)) {
       memory.verifyRange(getAddress(rows[0]), byteCount);
     } else {
       verifyRows(rows, count);

@@ -1,11 +1,11 @@
 package io.docfed.store.embedded.segment;
-import java.util.function.IntPredicate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The candidate rows of one pattern in a {@link TextIndex}: all rows of the entries that may match
@@ -19,7 +19,7 @@ final class TextLookup {
   private static final int MAX_WINDOW_ROW_COUNT = 1 << (Integer.SIZE - 1 - TERM_BITS);
   private static final int MAX_WINDOW_POSTING_COUNT = 1 << 15;
   private static final int MAX_TESTED_ENTRY_COUNT = 512;
-private static final double LIST_COST = 60;
+  private static final double LIST_COST = 60;
   private static final double SORTED_POSTING_COST = 6;
   private static final double CODE_SCAN_COST = 0.6;
   private static final double CANDIDATE_TEST_COST = 8;

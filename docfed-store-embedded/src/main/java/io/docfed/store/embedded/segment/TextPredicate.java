@@ -53,7 +53,10 @@ final class TextPredicate implements RowPredicate {
       // Parts in the wrong order make an entry a candidate, and all its rows with it.
       if (pattern.getFinalPartMask() != 0) {
         int shortPartMask = terms.getPartMask(0);
-        lookup.retainEntries(code -> (getState(code) & MATCHES) != 0 || pattern.mayMatch(getState(code) | shortPartMask));
+        lookup.retainEntries(
+            code ->
+                (getState(code) & MATCHES) != 0
+                    || pattern.mayMatch(getState(code) | shortPartMask));
       }
     }
     return lookup;
@@ -118,7 +121,9 @@ final class TextPredicate implements RowPredicate {
       return pattern.matches(entry) ? MATCHES : 0;
     }
     int partMask = pattern.findParts(entry);
-    return pattern.mayMatch(partMask) && pattern.matchesEveryExtension(entry) ? MATCHES : partMask & ~pattern.getFinalPartMask();
+    return pattern.mayMatch(partMask) && pattern.matchesEveryExtension(entry)
+        ? MATCHES
+        : partMask & ~pattern.getFinalPartMask();
   }
 
   /** Returns a superset of the parts in the row's tail. */
