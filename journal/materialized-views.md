@@ -62,6 +62,8 @@ What failed on the first run at 300 million, where all machines started at once:
 - **Keeping the last failure until a slice was finished.** A node showed `blocked` 100 s after its source was back.
 - **Copies shared the build threads**, so a 1 MB slice waited behind builds of minutes.
 
+At 3 billion, the last slice took a slow replica 234 s while its peer was idle. A replica that has been idle for half of its last build's time now builds such a slice too. That has not run at full size.
+
 On one machine, a small fixed young generation made G1 grow each building node's heap to its limit, a fifth of the memory, for 0.3 GB of live data; the kernel killed two nodes. The limit is now 512 MiB for each building core.
 
 ## Cold code

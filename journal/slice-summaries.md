@@ -60,6 +60,7 @@ A subquery returns at most 131,072 ids, so the lab listed its 10.7 million failu
 
 ## Left
 
-- A lookup still calls every shard.
+- A lookup still calls every shard: 32 calls at 3 billion, where the mean search now makes 6.2.
+- There, before the change to postings, verifying blocks was 24% of a hot view node's samples, and 55% of a cold one's with its page faults. Collections paused view nodes for 10 to 100 ms, for a reason that was not found.
 - `trader_history` reads the header of each of a trader's dossiers in a slice, because `lodged_at` is out of order over a whole slice.
 - `IN` on a number has only that index's coarse keys, and reads 256 rows for each value.

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class BuildScheduler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BuildScheduler.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_FREE_DISK_BYTES = 512L << 20;
 
   private final ViewEnvironment environment;
@@ -66,6 +68,11 @@ public final class BuildScheduler implements AutoCloseable {
   private Deadline nextCopierStart = Deadline.afterMillis(0);
   private IdRange assignedRange = IdRange.ALL;
   private boolean isClosed;
+
+  /**
+   * When an idle process repeats what a peer is still building. Null until a planned build ends.
+   */
+  private @Nullable Deadline repeatTime;
 
   public BuildScheduler(
       ViewEnvironment environment,
@@ -144,6 +151,7 @@ public final class BuildScheduler implements AutoCloseable {
       int sliceSize =
           settings.chooseSliceSize(documentCount * distribution.estimateFraction(range));
       synchronized (this) {
+        repeatTime = null;
         int sliceNumber = views.indexOf(view);
         for (IdRange gap : listGaps(view, range).reversed()) {
           long sliceCount =
@@ -311,7 +319,10 @@ public final class BuildScheduler implements AutoCloseable {
     }
   }
 
-  /** Copies the slice if a peer has it, postpones it if one is building it, and else builds it. */
+  /**
+   * Copies the slice if a peer has it, postpones it if one is building it, and else builds it. A
+   * process that has been idle for half of its last build's time no longer waits for a slow peer.
+   */
   private void obtainSlice(BuildTask task, Deadline deadline)
       throws IOException, InterruptedException {
     long fingerprint = factory.getFingerprint(task.view());
@@ -325,11 +336,13 @@ public final class BuildScheduler implements AutoCloseable {
       }
     }
     synchronized (this) {
-      if (offers.stream()
-          .anyMatch(
-              offer ->
-                  offer.sliceName() == null
-                      && task.distribution().hasMostOf(offer.range(), task.range()))) {
+      boolean isIdle = building.isEmpty() && repeatTime != null && repeatTime.isExpired();
+      if (!isIdle
+          && offers.stream()
+              .anyMatch(
+                  offer ->
+                      offer.sliceName() == null
+                          && task.distribution().hasMostOf(offer.range(), task.range()))) {
         queue.add(task.postpone());
         return;
       }
@@ -338,7 +351,13 @@ public final class BuildScheduler implements AutoCloseable {
       }
       building.add(deadline);
     }
+    long startNanos = System.nanoTime();
     factory.buildSlice(task.view(), task.plan(), task.range(), deadline);
+    synchronized (this) {
+      repeatTime =
+          Deadline.after(
+              Duration.ofNanos(Math.max(MIN_IDLE_NANOS, (System.nanoTime() - startNanos) / 2)));
+    }
   }
 
   /**

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,34 @@ class ViewReplicaTest extends ViewFixture {
     assertThat(checkRead(second, "all", 1).isComplete()).isTrue();
     sources.amendDocument(DocumentId.of(1), null);
     waitUntilComplete(second);
+  }
+
+  @Test
+  void idleReplicaRepeatsTheBuildOfAStalledPeer() throws IOException {
+    startSources(Orders.CONFIG);
+    importOrders(LongStream.range(0, 300));
+    Topology topology = createTopology();
+    AtomicBoolean hasStalled = new AtomicBoolean();
+    CountDownLatch release = new CountDownLatch(1);
+    sources.isRefused =
+        subquery -> {
+          if (subquery instanceof Subquery.Fetch && hasStalled.compareAndSet(false, true)) {
+            Uninterruptibles.awaitUninterruptibly(release);
+          }
+          return false;
+        };
+    try {
+      startReplica(
+          topology,
+          0,
+          sources.federation.getMaterializedViews(),
+          new BuildSettings(50, 50, 1, Duration.ofMinutes(1), 1000, Long.MAX_VALUE));
+      waitUntil(hasStalled::get);
+
+      waitUntilComplete(startReplica(topology, 1));
+    } finally {
+      release.countDown();
+    }
   }
 
   @Test
