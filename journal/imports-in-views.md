@@ -31,7 +31,7 @@ Another import's commit is a conflict only if its list has one of this import's 
 | 200 | 100 dossiers a second | 133 | 386, 537 |
 | 100 | 100 every 2 s, beside one of a million | 141 | 466, 906 |
 
-**The p99 misses its aim of twice the usual value.** Each import costs each of 33 sources about 15 ms of CPU for a segment, its merge and their syncs, all at the same moment, which 4 cores take over 100 ms to run. The views' part is 45 ms on one node. That burst is a ninth of a second of 4 cores, so 32 should absorb it, but that was not measured. The million took 253 s there, and committed after the searches had ended.
+**The p99 misses its aim of twice the usual value.** Each import costs each of 33 sources about 15 ms of CPU for a segment, its merge and their syncs, all at the same moment, which 4 cores take over 100 ms to run. The views' part is 45 ms on one node. 32 cores should absorb that burst, but that was not measured. The million took 253 s there, and committed after the searches had ended.
 
 Two later runs at 100 searches/s, on three view nodes, included the commit. An import of 100,000 caused no miss, and its worst second, a p99 of 741 ms, was when all sources built their segments. An import of 150,000 into 300,000 also moved the layout. Its dozen builds and as many copies overloaded the 4 cores, at a load average above 100: 164 of 7,051 searches missed, within 3 s of the commit.
 

@@ -56,7 +56,7 @@ Large segments are mapped with `MADV_RANDOM`, so a view's build read cold source
 
 ## Listing without views
 
-A subquery returns at most 131,072 ids, so the lab listed its 10.7 million failures in 82 consecutive rounds. The spacing of the last reply's ids now divides a window of 524,288 among seven concurrent subqueries, each sized for half of its limit. Parts after one that reaches its limit are discarded. That about halves to quarters the rounds in `ShardListingTest`, and was not timed at full size.
+A subquery returns at most 131,072 ids, so the lab listed its 10.7 million failures in 82 consecutive rounds. The spacing of the last reply's ids now divides a window of 524,288 among seven concurrent subqueries, each sized for half of its limit. Parts after one that reaches its limit are discarded. For 3 million evenly spread ids, `ShardListingTest` needs fewer than half of the former 23 rounds. It was not timed.
 
 ## Left
 
