@@ -10,11 +10,11 @@
 |---|---|
 | Refuse the mapping | Leaves the sources that have one without amendments |
 | Write the other columns, and compare the generated one with the commit | Chosen. An amendment that does not affect it commits, and the refusal of one that does names the value to set |
-| Have the source return the computed values, and put them in the commit | What users want. The mediator streams changes to the log before the prepare, so it needs a round trip before that, and must know which fields are computed. Not built |
+| Have the source return the computed values, and put them in the commit | What users want. Built later as `computed_fields`, see below |
 
 ## Triggers
 
-A time that a trigger sets differs between the dry run, the apply and each replica, so no commit can hold it.
+A time that a trigger sets differs between the dry run, the apply and each replica, so no commit can hold it unless the field is declared as computed.
 
 | option | verdict |
 |---|---|
@@ -25,3 +25,29 @@ A time that a trigger sets differs between the dry run, the apply and each repli
 This is a prediction, and misses triggers in other languages and dynamic assignments. The dry run still refuses their changes.
 
 The node does not refuse such a table when it opens it, and the check only warns of one that is managed already. Otherwise the backup of such a source could not be restored, nor its file be edited.
+
+## Declared computed fields
+
+The mediator holds back an amendment's changes for such a source, and sends them to every replica. The first to answer has run them and rolled them back, and returns them with the computed columns read back. They then take the usual path of prepare and commit.
+
+Invariant: a database stores exactly the values of the commit. The computation only proposes them. The prepare's dry run and each apply still compare the rows with the commit, so a wrong proposal is a refusal. A proposal reads the document at or after the amendment's snapshot, and a later change of that document fails the commit as before. Such amendments are never batched, since the database lacks the batch's earlier members.
+
+The owner's triggers fire again in each apply, replay and replica, with another `now()`:
+
+| option | verdict |
+|---|---|
+| Disable the owner's triggers for the apply | Takes a table lock for each write, and loses their audit rows |
+| `session_replication_role` | Needs a superuser, and disables foreign keys too |
+| Correct the row with a second UPDATE | Fires the trigger again |
+| Two triggers, first and last by name, that save and restore the columns | Chosen. The owner's AFTER triggers see the commit's values, and imports and restores keep theirs |
+
+An item's trigger that adds to the header's total would count twice, because the commit sets the total too. Outside the computation, the pair therefore undoes every nested update of a header's computed columns. That would silently drop a trigger's effect on another document, so the computation refuses it.
+
+| How the mediator knows the fields | verdict |
+|---|---|
+| From the catalog | A default does not say whether an officer may set the column, and triggers can only be guessed |
+| A list in the file | Chosen. `source inspect` drafts it |
+
+The fields must be nullable. A request is checked for required fields before it is routed, and another partition may not compute them. The cost is that `top_k` cannot order by one.
+
+The cost of the further round trip was not measured. Sources without the list pay nothing.

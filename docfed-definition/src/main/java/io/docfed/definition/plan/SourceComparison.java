@@ -43,6 +43,9 @@ record SourceComparison(Source before, Source after, Schema schema, StepList ste
     if (!describeIndexes(before).equals(describeIndexes(after))) {
       steps.add(COMPATIBLE, "change the indexes of source " + after);
     }
+    if (!describeComputedFields(before).equals(describeComputedFields(after))) {
+      steps.add(INCOMPATIBLE, "change the computed fields of source " + after);
+    }
     Set<String> changedOptions = new TreeSet<>();
     Map<String, Object> old = before.getDatabase().options();
     Map<String, Object> next = after.getDatabase().options();
@@ -52,6 +55,12 @@ record SourceComparison(Source before, Source after, Schema schema, StepList ste
     if (!changedOptions.isEmpty()) {
       steps.add(COMPATIBLE, "change the store options " + changedOptions + " of source " + after);
     }
+  }
+
+  private static Set<List<Integer>> describeComputedFields(Source source) {
+    return source.getDatabase().computedFields().stream()
+        .map(field -> List.of(field.fragmentIndex(), field.index()))
+        .collect(Collectors.toSet());
   }
 
   private void compareModes() {

@@ -42,6 +42,9 @@ sealed interface AmendmentWriter {
   CompletableFuture<List<WriteRule>> listWriteRules(
       Shard shard, Snapshot snapshot, Deadline deadline);
 
+  CompletableFuture<DocumentChange> computeValues(
+      Shard shard, DocumentChange change, Snapshot snapshot, Deadline deadline);
+
   void leaseUploaded(Shard shard, DocumentId id, Deadline lease);
 
   <R> CompletableFuture<R> callOwnerDatabase(Source source, OwnerCall<R> call, Deadline deadline);
@@ -82,6 +85,12 @@ sealed interface AmendmentWriter {
         Snapshot snapshot,
         Deadline deadline) {
       return shards.listAffectedData(shard, change, moveHash, snapshot, deadline);
+    }
+
+    @Override
+    public CompletableFuture<DocumentChange> computeValues(
+        Shard shard, DocumentChange change, Snapshot snapshot, Deadline deadline) {
+      return shards.computeValues(shard, change, snapshot, deadline);
     }
 
     @Override
@@ -150,6 +159,12 @@ sealed interface AmendmentWriter {
         Snapshot snapshot,
         Deadline deadline) {
       return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
+    public CompletableFuture<DocumentChange> computeValues(
+        Shard shard, DocumentChange change, Snapshot snapshot, Deadline deadline) {
+      return CompletableFuture.completedFuture(change);
     }
 
     @Override

@@ -29,10 +29,12 @@ final class ChangeRouter {
   private final DocumentValidator validator;
   private final List<ViewGroup> headerGroups;
   private final List<Source> headerSources;
+  private final List<Source> computingSources;
 
   ChangeRouter(Federation federation) {
     this.federation = federation;
     validator = new DocumentValidator(federation);
+    computingSources = federation.getSources().stream().filter(Source::needsComputation).toList();
     headerGroups =
         federation.getGroups().stream()
             .filter(group -> group.fragment().isHeader() && isWritable(group))
@@ -60,6 +62,11 @@ final class ChangeRouter {
     return federation.getGroup(collection).sources().stream()
         .filter(source -> holdsDocument(source, header))
         .toList();
+  }
+
+  /** Returns whether a managed source with computed fields can hold rows of the document. */
+  boolean hasComputingHolder(Row header) {
+    return computingSources.stream().anyMatch(source -> holdsDocument(source, header));
   }
 
   /** Refuses a write to a field or collection that only read-only sources hold. */

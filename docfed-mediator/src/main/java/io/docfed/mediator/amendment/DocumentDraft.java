@@ -86,6 +86,10 @@ final class DocumentDraft {
     if (header == null || !(request.operation() instanceof AmendmentRequest.Update update)) {
       return false;
     }
+    // A database computes values from its own rows, which lack the batch's earlier amendments.
+    if (router.hasComputingHolder(header)) {
+      return false;
+    }
     Row after = update.header().applyTo(header);
     for (Fragment collection : schema.getCollections()) {
       if (!router.listHolders(collection, header).equals(router.listHolders(collection, after))) {
@@ -218,13 +222,13 @@ final class DocumentDraft {
     UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck(request);
     if (request.operation() instanceof AmendmentRequest.Create && guard.hasRowFilter()) {
       // Only a create that would otherwise commit may reveal that its id is taken.
-      computeChanges(request, guard, unmappedData, (_, _) -> {});
+      computeChanges(request, guard, unmappedData, /* mayCollide= */ true, (_, _) -> {});
       // Rows without a header are hidden, and the new header would expose them.
       if (reader.createOrphanRowCheck().hasAnyRows() || stored != null) {
         throw Refusals.createAlreadyExists(schema, id);
       }
     }
-    stored = computeChanges(request, guard, unmappedData, sink);
+    stored = computeChanges(request, guard, unmappedData, /* mayCollide= */ false, sink);
   }
 
   /**
@@ -235,31 +239,41 @@ final class DocumentDraft {
       AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
     PreviewDryRun dryRun = reader.createPreviewDryRun(guard);
     UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck(request);
+    boolean mayCollide =
+        guard.hasRowFilter() && request.operation() instanceof AmendmentRequest.Create;
     computeChanges(
         request,
         guard,
         unmappedData,
+        mayCollide,
         (source, change) -> {
           dryRun.accept(source, change);
           sink.accept(source, change);
         });
     // A source would try such a create on the rows of a hidden document with its id.
-    if (guard.hasRowFilter() && request.operation() instanceof AmendmentRequest.Create) {
+    if (mayCollide) {
       return Map.of();
     }
     dryRun.checkAtSources();
     return unmappedData.listAffectedData(dryRun.getTriedChanges());
   }
 
-  /** Returns the header after the request. */
+  /**
+   * Returns the header after the request.
+   *
+   * @param mayCollide whether a hidden document may have the id, from whose rows no database may
+   *     compute values
+   */
   @CanIgnoreReturnValue
   private @Nullable StoredHeader computeChanges(
       AmendmentRequest request,
       PolicyGuard guard,
       UnmappedDataCheck unmappedData,
+      boolean mayCollide,
       ChangeRouter.Sink output) {
     checkPreconditions(request, guard);
-    ChangeRouter.Sink sink = reader.createWriteRuleCheck(guard).guardSink(output);
+    ComputedValues computed = reader.createComputedValues(request, output);
+    ChangeRouter.Sink sink = reader.createWriteRuleCheck(guard).guardSink(computed);
     StoredHeader previous = request.operation() instanceof AmendmentRequest.Create ? null : stored;
     Row before = previous == null ? null : previous.row();
     Row after =
@@ -299,6 +313,15 @@ final class DocumentDraft {
         unmappedData.checkRemovals(headerChange, List.of());
         evictItems(headerChange, Map.of(), sink);
       }
+    }
+    if (mayCollide) {
+      computed.finishWithoutValues();
+      return result;
+    }
+    Row completed = computed.finish(after);
+    if (completed != null && !completed.equals(after)) {
+      guard.checkResult(
+          id, before == null ? completed : readFilterValues(guard).applyTo(completed));
     }
     return result;
   }

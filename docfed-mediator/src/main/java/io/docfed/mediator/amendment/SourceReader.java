@@ -227,6 +227,10 @@ final class SourceReader {
     return new WriteRuleCheck(context, id, snapshot, guard);
   }
 
+  ComputedValues createComputedValues(AmendmentRequest request, ChangeRouter.Sink output) {
+    return new ComputedValues(context, id, snapshot, request, output);
+  }
+
   PreviewDryRun createPreviewDryRun(PolicyGuard guard) {
     return new PreviewDryRun(context, id, snapshot, guard);
   }

@@ -226,6 +226,12 @@ final class ReplayingSources implements SourceClient, ShardWriter {
   }
 
   @Override
+  public CompletableFuture<DocumentChange> computeValues(
+      Shard shard, DocumentChange change, Snapshot snapshot, Deadline deadline) {
+    return CompletableFuture.completedFuture(change);
+  }
+
+  @Override
   public CompletableFuture<List<WriteRule>> listWriteRules(
       Shard shard, Snapshot snapshot, Deadline deadline) {
     return CompletableFuture.completedFuture(List.of());

@@ -92,6 +92,12 @@ final class StagingShards implements ShardWriter, SourceClient {
   }
 
   @Override
+  public CompletableFuture<DocumentChange> computeValues(
+      Shard shard, DocumentChange change, Snapshot snapshot, Deadline deadline) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<List<WriteRule>> listWriteRules(
       Shard shard, Snapshot snapshot, Deadline deadline) {
     throw new UnsupportedOperationException();

@@ -89,11 +89,24 @@ public record Source(
     return capture == null ? store : capture.database();
   }
 
+  /** Returns the fields of the fragment whose values the database computes. */
+  public List<Field> listComputedFields(int fragmentIndex) {
+    return getDatabase().computedFields().stream()
+        .filter(field -> field.fragmentIndex() == fragmentIndex)
+        .toList();
+  }
+
+  /** Returns whether an amendment must ask the source for values before it is prepared. */
+  public boolean needsComputation() {
+    return isManaged() && !store.computedFields().isEmpty();
+  }
+
   /** Returns this source with other options for its {@linkplain #getDatabase database}. */
   public Source withDatabaseOptions(Map<String, Object> options) {
     StoreConfig old = getDatabase();
     StoreConfig database =
-        new StoreConfig(old.type(), old.compositeIndexes(), old.storedSums(), options);
+        new StoreConfig(
+            old.type(), old.compositeIndexes(), old.storedSums(), old.computedFields(), options);
     return new Source(
         name,
         views,

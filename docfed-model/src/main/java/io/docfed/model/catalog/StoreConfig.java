@@ -13,13 +13,24 @@ import java.util.stream.Collectors;
  * @param compositeIndexes field lists of one fragment to index together. Single filterable fields
  *     need no entry
  * @param storedSums collection fields whose sum is kept for each document
+ * @param computedFields the fields whose values the database computes
  * @param options the provider's own settings, as maps, lists and scalars
  */
 public record StoreConfig(
     String type,
     List<List<Field>> compositeIndexes,
     List<Field> storedSums,
+    List<Field> computedFields,
     Map<String, Object> options) {
+  /** Creates a store without computed fields. */
+  public StoreConfig(
+      String type,
+      List<List<Field>> compositeIndexes,
+      List<Field> storedSums,
+      Map<String, Object> options) {
+    this(type, compositeIndexes, storedSums, List.of(), options);
+  }
+
   /** An option that the file sets to null. */
   public enum Null {
     VALUE

@@ -83,7 +83,7 @@ final class SourceReader {
         new FieldNames(schema, views.stream().flatMap(view -> view.fields().stream()).toList());
     SourceMode mode = readMode();
     StoreConfig store =
-        find("store").map(node -> readStore(node, names)).orElse(StoreConfig.EMBEDDED);
+        find("store").map(node -> readStore(node, names, views)).orElse(StoreConfig.EMBEDDED);
     CaptureConfig capture = readCapture(mode, store);
     if (capture == null && !store.type().equals(StoreConfig.EMBEDDED_TYPE)) {
       find("capabilities").ifPresent(node -> checkExternalCapabilities(node, store));
@@ -170,7 +170,8 @@ final class SourceReader {
               + " use mode: read_only");
     }
     return new CaptureConfig(
-        new StoreConfig(store.type(), List.of(), List.of(), store.options()),
+        new StoreConfig(
+            store.type(), List.of(), List.of(), store.computedFields(), store.options()),
         find("max_staleness").map(ConfigNode::asDuration).orElse(DEFAULT_MAX_STALENESS),
         find("amendments").map(ConfigNode::asBoolean).orElse(false),
         find("history_retention").map(ConfigNode::asDuration).orElse(DEFAULT_HISTORY_RETENTION));
@@ -242,8 +243,9 @@ final class SourceReader {
         bindingFields);
   }
 
-  private static StoreConfig readStore(ConfigNode node, FieldNames names) {
-    node.checkKeys("type", "composite_indexes", "stored_sums", "options");
+  private static StoreConfig readStore(
+      ConfigNode node, FieldNames names, List<FragmentView> views) {
+    node.checkKeys("type", "composite_indexes", "stored_sums", "computed_fields", "options");
     List<List<Field>> indexes = new ArrayList<>();
     for (ConfigNode index : node.getList("composite_indexes")) {
       List<Field> fields = index.asList().stream().map(names::resolve).distinct().toList();
@@ -262,7 +264,27 @@ final class SourceReader {
                 names,
                 field -> !field.isHeaderField() && field.type().isExactNumeric(),
                 "a numeric field of a collection, and not DOUBLE")),
+        readComputedFields(node, names, views),
         node.find("options").map(ConfigNode::toPlainMap).orElse(Map.of()));
+  }
+
+  private static List<Field> readComputedFields(
+      ConfigNode store, FieldNames names, List<FragmentView> views) {
+    List<ConfigNode> nodes = store.getList("computed_fields");
+    if (!nodes.isEmpty()
+        && !store.find("type").map(ConfigNode::asString).orElse("").equals("postgresql")) {
+      throw store.get("computed_fields").createError("applies only to a store of type postgresql");
+    }
+    return List.copyOf(
+        resolveAll(
+            nodes,
+            names,
+            field ->
+                field.nullable()
+                    && views.stream()
+                        .flatMap(view -> view.selection().stream())
+                        .noneMatch(filter -> filter.field().equals(field)),
+            "nullable, because a new row lacks it at first, and not be tested by the view"));
   }
 
   private static Set<Field> resolveAll(

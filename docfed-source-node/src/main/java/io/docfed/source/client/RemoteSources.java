@@ -158,6 +158,19 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   }
 
   @Override
+  public CompletableFuture<DocumentChange> computeValues(
+      Shard shard, DocumentChange change, Snapshot snapshot, Deadline deadline) {
+    ByteWriter request = beginPrepareRequest(shard, snapshot);
+    change.write(request);
+    return ReplicaBroadcast.sendForFirstResponse(
+            replicaSets.get(shard.index()),
+            SourceMethods.COMPUTE_VALUES,
+            request.toByteArray(),
+            deadline)
+        .thenApply(response -> DocumentChange.read(new ByteReader(response)));
+  }
+
+  @Override
   public CompletableFuture<List<WriteRule>> listWriteRules(
       Shard shard, Snapshot snapshot, Deadline deadline) {
     if (shard.source().hasPreparedWrites()) {

@@ -23,6 +23,24 @@ final class ReplicaBroadcast {
       byte[] request,
       boolean needsAllReplicas,
       Deadline deadline) {
+    return collectResponses(
+        replicaSet, sendToAll(replicaSet, method, request, deadline), needsAllReplicas);
+  }
+
+  /** Fails only if every replica does. */
+  static CompletableFuture<byte[]> sendForFirstResponse(
+      ReplicaSet replicaSet, int method, byte[] request, Deadline deadline) {
+    List<CompletableFuture<byte[]>> responses = sendToAll(replicaSet, method, request, deadline);
+    CompletableFuture<byte[]> first =
+        collectResponses(replicaSet, responses, false).thenApply(List::getFirst);
+    for (CompletableFuture<byte[]> response : responses) {
+      CompletableFuture<?> _ = response.thenAccept(first::complete);
+    }
+    return first;
+  }
+
+  private static List<CompletableFuture<byte[]>> sendToAll(
+      ReplicaSet replicaSet, int method, byte[] request, Deadline deadline) {
     List<CompletableFuture<byte[]>> responses = new ArrayList<>();
     for (Replica replica : replicaSet.replicas) {
       responses.add(new CompletableFuture<>());
@@ -33,6 +51,11 @@ final class ReplicaBroadcast {
           deadline,
           ResponseListener.createCompleting(responses.getLast()));
     }
+    return responses;
+  }
+
+  private static CompletableFuture<List<byte[]>> collectResponses(
+      ReplicaSet replicaSet, List<CompletableFuture<byte[]>> responses, boolean needsAllReplicas) {
     return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
         .handle(
             (_, _) -> {
@@ -41,8 +64,10 @@ final class ReplicaBroadcast {
               if (failed.size() >= (needsAllReplicas ? 1 : responses.size())) {
                 throw replicaSet.toShardFailure((DocfedException) failed.getFirst().exceptionNow());
               }
-              responses.removeIf(CompletableFuture::isCompletedExceptionally);
-              return responses.stream().map(CompletableFuture::resultNow).toList();
+              return responses.stream()
+                  .filter(response -> !response.isCompletedExceptionally())
+                  .map(CompletableFuture::resultNow)
+                  .toList();
             });
   }
 }

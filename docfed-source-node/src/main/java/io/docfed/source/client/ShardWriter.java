@@ -50,6 +50,12 @@ public interface ShardWriter {
       Snapshot snapshot,
       Deadline deadline);
 
+  /**
+   * Returns the change with the values of its computed fields, from the first replica that answers.
+   */
+  CompletableFuture<DocumentChange> computeValues(
+      Shard shard, DocumentChange change, Snapshot snapshot, Deadline deadline);
+
   /** Returns the rules of each replica that answers, which are those that can refuse a prepare. */
   CompletableFuture<List<WriteRule>> listWriteRules(
       Shard shard, Snapshot snapshot, Deadline deadline);

@@ -184,6 +184,7 @@ public final class SourceNode implements AutoCloseable {
         .addInline(SourceMethods.PREPARE, prepares::submit)
         .addInline(SourceMethods.CHECK_CHANGES, prepares::submitCheck)
         .addInline(SourceMethods.LIST_AFFECTED_DATA, prepares::submitAffectedDataQuery)
+        .addInline(SourceMethods.COMPUTE_VALUES, prepares::submitComputation)
         .addInline(SourceMethods.LIST_WRITE_RULES, prepares::submitWriteRuleQuery)
         .addInline(SourceMethods.LEASE_UPLOADED, prepares::recordLease)
         .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);

@@ -105,6 +105,12 @@ public final class SourceMethods {
   /** Response: the last commit that a ready node has applied, once its store holds that durably. */
   public static final int SYNC_POSITION = 190;
 
+  /**
+   * Request: the snapshot, the shard's last commit in it, and a document change. Response: that
+   * change with the values of the computed fields.
+   */
+  public static final int COMPUTE_VALUES = 176;
+
   private SourceMethods() {}
 
   /** Returns whether the method stages changes, or depends on the rows that they may have. */
@@ -114,6 +120,7 @@ public final class SourceMethods {
           PREPARE,
           PREPARE_UPLOADED,
           CHECK_CHANGES,
+          COMPUTE_VALUES,
           LOAD_CHUNK,
           GENERATE_IMPORT,
           FINISH_IMPORT ->

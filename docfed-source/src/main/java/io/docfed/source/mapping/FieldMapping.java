@@ -79,6 +79,9 @@ public final class FieldMapping {
     if (isConstant && constant == null && !field.nullable()) {
       throw entry.createError("constant", "is null, but the field is required");
     }
+    if (isConstant && isComputed()) {
+      throw entry.createError("constant", "cannot be listed under computed_fields");
+    }
     readCodes(entry.getMap("codes"));
     if (hasCodes() && !field.type().hasStoredEquality()) {
       throw entry.createError("codes", "does not apply to a field of type " + field.type());
@@ -176,6 +179,11 @@ public final class FieldMapping {
   /** Returns whether the system does not hold the field, which has one value in every row. */
   public boolean isConstant() {
     return isConstant;
+  }
+
+  /** Returns whether the database, and no amendment, gives the field its values. */
+  public boolean isComputed() {
+    return source.getDatabase().computedFields().contains(field);
   }
 
   /** Returns the spelling of a date that the system holds as text or as a number, else null. */

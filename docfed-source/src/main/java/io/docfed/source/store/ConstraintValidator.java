@@ -66,6 +66,15 @@ public interface ConstraintValidator {
   }
 
   /**
+   * Returns the change with the values that the database would compute for {@link
+   * io.docfed.model.catalog.StoreConfig#computedFields}, and writes nothing. A write of the result
+   * stores those values.
+   */
+  default DocumentChange computeValues(DocumentChange change) {
+    return change;
+  }
+
+  /**
    * Until the next call, makes a write or a {@link #checkChanges} fail if its delete of one of
    * these rows would destroy unmapped data. The rows are as in {@link #listAffectedData}.
    */

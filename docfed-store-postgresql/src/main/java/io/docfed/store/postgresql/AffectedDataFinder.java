@@ -33,7 +33,7 @@ final class AffectedDataFinder {
       """
       WITH managed(id) AS ({})
       SELECT FROM managed JOIN pg_trigger ON tgrelid = id
-        WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname NOT IN ('{}', '{}')
+        WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname NOT IN ({})
       UNION ALL SELECT FROM managed JOIN pg_constraint ON confrelid = id
         WHERE confdeltype IN ('n', 'd')
           OR (conrelid NOT IN (TABLE managed) AND (confdeltype = 'c' OR confupdtype IN ('c', 'n', 'd')))""";
@@ -162,11 +162,7 @@ final class AffectedDataFinder {
    */
   static boolean canReachOtherRows(Connection connection, List<MappedTable> tables)
       throws SQLException {
-    return Sql.of(
-            PROPAGATION_QUERY,
-            OwnerRules.selectTableIds(tables),
-            WriteGuard.GUARD_TRIGGER,
-            WriteGuard.ROW_TRIGGER)
+    return Sql.of(PROPAGATION_QUERY, OwnerRules.selectTableIds(tables), WriteGuard.TRIGGER_NAMES)
         .queryExists(connection);
   }
 

@@ -11,12 +11,12 @@ import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -46,12 +46,27 @@ final class ChangeStatements {
    * their {@link WriteChecks}. Throws INVALID_REQUEST for a value that a column would change.
    */
   List<Sql> listStatements(DocumentChange change, Set<Field> emptyFields) {
+    return listStatements(change, emptyFields, false);
+  }
+
+  /**
+   * Returns the statements without their checks. New rows take the defaults of computed columns.
+   */
+  List<Sql> listComputingStatements(DocumentChange change) {
+    return listStatements(change, Set.of(), true);
+  }
+
+  /** What the rows of one statement share. */
+  private record RowShape(int columnCount, List<MappedColumn> defaultedColumns) {}
+
+  private List<Sql> listStatements(
+      DocumentChange change, Set<Field> emptyFields, boolean isComputing) {
     List<Sql> deletes = new ArrayList<>();
     List<Sql> upserts = new ArrayList<>();
     List<Sql> checks = new ArrayList<>();
     for (MappedTable table : tables) {
       List<List<@Nullable String>> deletedRows = new ArrayList<>();
-      Map<Long, List<RowChange>> writtenRowsByColumnCount = new TreeMap<>();
+      Map<RowShape, List<RowChange>> writtenRowsByShape = new LinkedHashMap<>();
       for (RowChange row : change.rows()) {
         if (row.fragmentIndex() != table.getMapping().getFragment().index()) {
           continue;
@@ -60,9 +75,14 @@ final class ChangeStatements {
         if (after == null) {
           deletedRows.add(table.formatKey(change.id(), Objects.requireNonNull(row.before())));
         } else {
-          long columnCount = table.countWrittenColumns(after, emptyFields);
+          RowShape shape =
+              new RowShape(
+                  table.countWrittenColumns(after, emptyFields),
+                  isComputing && row.before() == null
+                      ? listAbsentColumns(table, after)
+                      : List.of());
           if (!setsOnlyVersion(table, row)) {
-            writtenRowsByColumnCount.computeIfAbsent(columnCount, _ -> new ArrayList<>()).add(row);
+            writtenRowsByShape.computeIfAbsent(shape, _ -> new ArrayList<>()).add(row);
           }
           if (table.isHeader() && after.get(Schema.VERSION_FIELD) instanceof Long version) {
             upserts.add(setVersion(change.id(), version));
@@ -79,16 +99,19 @@ final class ChangeStatements {
         checks.add(tableChecks.refuseRules());
         checks.add(tableChecks.requireDeleted(keys, listBoundValues(table.listKeyColumns())));
       }
-      writtenRowsByColumnCount.forEach(
-          (columnCount, rows) -> {
+      writtenRowsByShape.forEach(
+          (shape, rows) -> {
             RowUpsert upsert =
                 new RowUpsert(
                     table,
                     tableChecks,
-                    table.listColumns().subList(0, columnCount.intValue()),
+                    table.listColumns().subList(0, shape.columnCount()),
                     change.id(),
                     rows);
-            upserts.add(upsert.formatStatement());
+            upserts.add(
+                isComputing
+                    ? upsert.formatComputingStatement(shape.defaultedColumns())
+                    : upsert.formatStatement());
             if (rows.size() >= MIN_ANALYZED_ROW_COUNT) {
               upserts.add(analyzeIfSmall(table, rows.size()));
             }
@@ -98,7 +121,17 @@ final class ChangeStatements {
     if (!deletes.isEmpty()) {
       upserts.add(deleteIdIfEmpty(change.id()));
     }
-    return Stream.of(deletes, upserts, checks).flatMap(List::stream).toList();
+    return Stream.of(deletes, upserts, isComputing ? List.<Sql>of() : checks)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<MappedColumn> listAbsentColumns(MappedTable table, Row row) {
+    return table.listColumns().stream()
+        .filter(
+            column ->
+                column.getMapping().isComputed() && row.get(column.getMapping().getField()) == null)
+        .toList();
   }
 
   /** A statement that changes no row would still fire the owner's statement triggers. */

@@ -53,7 +53,7 @@ final class ConstraintOverride {
         format('ALTER TABLE %s DISABLE TRIGGER %I', id, tgname),
         format('ALTER TABLE %s ENABLE %s TRIGGER %I', id, CASE tgenabled WHEN 'A' THEN 'ALWAYS' END, tgname), false, false
       FROM managed JOIN pg_trigger ON tgrelid = id
-      WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A') AND tgname NOT IN ('{}', '{}')
+      WHERE NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A') AND tgname NOT IN ({})
       UNION ALL
       SELECT '', format('rule %I of %s was skipped', rulename, id),
         format('ALTER TABLE %s DISABLE RULE %I', id, rulename),
@@ -197,8 +197,7 @@ final class ConstraintOverride {
             OBJECT_QUERY,
             OwnerRules.selectTableIds(tables),
             WriteGuard.GUARD_TRIGGER,
-            WriteGuard.GUARD_TRIGGER,
-            WriteGuard.ROW_TRIGGER)
+            WriteGuard.TRIGGER_NAMES)
         .queryRows(
             connection,
             row ->

@@ -50,6 +50,7 @@ public final class DatabaseInspector {
   private final Map<String, Object> mappings = new LinkedHashMap<>();
   private final Map<String, List<String>> filters = new LinkedHashMap<>();
 
+  private final List<String> computedFields = new ArrayList<>();
   private String identityName = "";
 
   /** The columns of local times, with their tables. */
@@ -110,6 +111,11 @@ public final class DatabaseInspector {
               + ".");
     }
     options.put("mapping", mappings);
+    Map<String, Object> store = new LinkedHashMap<>(Map.of("type", PostgresStoreProvider.TYPE));
+    if (!computedFields.isEmpty()) {
+      store.put("computed_fields", computedFields);
+    }
+    store.put("options", options);
     Map<String, Object> capabilities = new LinkedHashMap<>(filters);
     capabilities.put("count", true);
     capabilities.put("aggregates", true);
@@ -125,7 +131,7 @@ public final class DatabaseInspector {
             "capabilities",
             capabilities,
             "store",
-            ImmutableMap.of("type", PostgresStoreProvider.TYPE, "options", options));
+            store);
     return new Draft(
         ImmutableMap.of(
             "document", documentName,
@@ -274,7 +280,11 @@ public final class DatabaseInspector {
     CatalogTable table = inspected.catalog();
     Set<String> usedNames = new HashSet<>(Set.of(identityName));
     Map<String, TypeProposal> proposals = TypeProposal.proposeTypes(connection, table);
-    List<TriggerAssignment> assignments = TriggerAssignment.listAll(connection, table);
+    List<TriggerAssignment> assignments =
+        new ArrayList<>(TriggerAssignment.listAll(connection, table));
+    if (key == null) {
+      assignments.addAll(TriggerAssignment.listUpdatesByItems(connection, table));
+    }
     Map<String, String> types = new LinkedHashMap<>();
     Map<String, String> columnNames = new LinkedHashMap<>();
     for (CatalogColumn column :
@@ -292,23 +302,31 @@ public final class DatabaseInspector {
         continue;
       }
       String field = reserveName(toGlobalName(column.name()), usedNames);
-      boolean nullable = column.nullable() && !column.equals(key);
+      String qualifiedName = key == null ? field : fragmentName + "." + field;
+      List<TriggerAssignment> ownAssignments =
+          assignments.stream()
+              .filter(assignment -> assignment.columnName().equals(column.name()))
+              .toList();
+      boolean isComputed =
+          !column.equals(key)
+              && (column.isGenerated()
+                  || ownAssignments.stream().anyMatch(TriggerAssignment::replacesValue));
+      boolean nullable = isComputed || (column.nullable() && !column.equals(key));
       types.put(field, proposal.type() + (nullable ? "?" : ""));
       if (!field.equals(column.name())) {
         columnNames.put(field, column.name());
       }
       addNotes(name, column, proposal);
-      assignments.stream()
-          .filter(assignment -> assignment.columnName().equals(column.name()))
-          .forEach(
-              assignment -> notes.add("Without read_only, " + assignment.describeProblem() + "."));
+      if (isComputed) {
+        computedFields.add(qualifiedName);
+      } else {
+        ownAssignments.forEach(
+            assignment -> notes.add("Without read_only, " + assignment.describeProblem() + "."));
+      }
       if (table.isIndexed(column.name())
           && !proposal.isFallback()
           && !proposal.type().isStructured()) {
-        addFilters(
-            key == null ? field : fragmentName + "." + field,
-            proposal.type(),
-            key == null && !nullable);
+        addFilters(qualifiedName, proposal.type(), key == null && !nullable);
       }
     }
     mappings.put(

@@ -19,7 +19,7 @@ final class ImportCheck {
   private static final String REFUSING_OBJECT_QUERY =
       """
       SELECT FROM pg_class c WHERE oid IN ({}) AND (relkind = 'p' OR relhasrules
-        OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname NOT IN ('{}', '{}'))
+        OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname NOT IN ({}))
         OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL
           OR (SELECT sum(CASE WHEN attlen > 0 OR atttypid = 'numeric'::regtype THEN 0
               WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND conkey = ARRAY[attnum]
@@ -96,10 +96,7 @@ final class ImportCheck {
       }
     }
     return Sql.of(
-            REFUSING_OBJECT_QUERY,
-            OwnerRules.selectTableIds(tables),
-            WriteGuard.GUARD_TRIGGER,
-            WriteGuard.ROW_TRIGGER)
+            REFUSING_OBJECT_QUERY, OwnerRules.selectTableIds(tables), WriteGuard.TRIGGER_NAMES)
         .queryExists(connection);
   }
 

@@ -1,6 +1,7 @@
 package io.docfed.store.postgresql;
 
 import com.google.common.collect.Lists;
+import io.docfed.source.mapping.FieldMapping;
 import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
@@ -78,10 +79,19 @@ final class ManagedModeCheck {
   }
 
   private void checkColumns(MappedTable table) throws SQLException {
-    List<String> mappedNames =
-        Lists.transform(table.listColumns(), column -> column.getMapping().getName());
-    for (TriggerAssignment assignment : TriggerAssignment.listAll(connection, table.getCatalog())) {
-      if (!mappedNames.contains(assignment.columnName())) {
+    List<String> suppliedNames =
+        table.listColumns().stream()
+            .map(MappedColumn::getMapping)
+            .filter(field -> !field.isComputed())
+            .map(FieldMapping::getName)
+            .toList();
+    List<TriggerAssignment> assignments =
+        new ArrayList<>(TriggerAssignment.listAll(connection, table.getCatalog()));
+    if (table.isHeader() && settings.mappings().size() > 1) {
+      assignments.addAll(TriggerAssignment.listUpdatesByItems(connection, table.getCatalog()));
+    }
+    for (TriggerAssignment assignment : assignments) {
+      if (!suppliedNames.contains(assignment.columnName())) {
         continue;
       }
       if (assignment.isUnpredictable()) {
@@ -91,8 +101,11 @@ final class ManagedModeCheck {
       }
     }
     for (MappedColumn column : table.listGeneratedColumns()) {
+      if (column.getMapping().isComputed()) {
+        continue;
+      }
       report.addWarning(
-          "%s.%s is generated, so an amendment that changes its inputs must also set the value that it gets"
+          "%s.%s is generated, so an amendment that changes its inputs must also set the value that it gets, unless its field is listed under store.computed_fields"
               .formatted(table.getSqlName(), column.getMapping().getName()));
     }
     List<String> required = listRequiredColumns(connection, table);

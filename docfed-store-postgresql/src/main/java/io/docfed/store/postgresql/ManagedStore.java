@@ -516,6 +516,12 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   }
 
   @Override
+  public DocumentChange computeValues(DocumentChange change) {
+    return writer.rollBack(
+        connection -> ComputedColumns.computeValues(connection, settings, tables.list(), change));
+  }
+
+  @Override
   public List<UnmappedData> listAffectedData(DocumentChange change, Deadline deadline) {
     List<UnmappedData> affected = new ArrayList<>();
     writer.rollBack(

@@ -14,7 +14,7 @@ final class OwnerRules {
       """
       WITH managed(id) AS ({})
       SELECT CASE WHEN EXISTS (SELECT FROM managed JOIN pg_trigger ON tgrelid = id
-            WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname NOT IN ('{}', '{}')) THEN 'ARBITRARY'
+            WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname NOT IN ({})) THEN 'ARBITRARY'
           WHEN EXISTS (SELECT FROM managed JOIN pg_constraint ON conrelid = id
             WHERE condeferrable OR confrelid IN (TABLE managed)) THEN 'DOCUMENT'
           ELSE 'VALUES' END""";
@@ -54,11 +54,7 @@ final class OwnerRules {
       throws SQLException {
     ChangeDependence dependence =
         ChangeDependence.valueOf(
-            Sql.of(
-                    DEPENDENCE_QUERY,
-                    selectTableIds(tables),
-                    WriteGuard.GUARD_TRIGGER,
-                    WriteGuard.ROW_TRIGGER)
+            Sql.of(DEPENDENCE_QUERY, selectTableIds(tables), WriteGuard.TRIGGER_NAMES)
                 .queryStrings(connection)
                 .getFirst());
     for (MappedTable table : tables) {

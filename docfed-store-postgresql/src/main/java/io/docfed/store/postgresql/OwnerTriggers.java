@@ -27,7 +27,7 @@ final class OwnerTriggers {
           WHERE tgtype & 7 = 7 AND attrelid = id AND attnum > 0 AND NOT attisdropped AND (attnotnull OR typnotnull)
             AND NOT atthasdef AND typdefault IS NULL AND attidentity = '' AND attname::text <> ALL({}))
       FROM {} JOIN pg_trigger g ON tgrelid = id JOIN pg_class c ON c.oid = id
-      WHERE NOT (tgisinternal AND tgconstraint <> 0) AND tgname NOT IN ('{}', '{}')
+      WHERE NOT (tgisinternal AND tgconstraint <> 0) AND tgname NOT IN ({})
         AND (tgparentid = 0 OR pg_has_role(relowner, 'USAGE'))
       ORDER BY tgparentid <> 0, g.oid""";
 
@@ -103,8 +103,7 @@ final class OwnerTriggers {
                 Lists.transform(table.listColumns(), column -> column.getMapping().getName()),
                 "text"),
             table.getCatalog().selectDescendants(),
-            WriteGuard.GUARD_TRIGGER,
-            WriteGuard.ROW_TRIGGER)
+            WriteGuard.TRIGGER_NAMES)
         .queryRows(
             connection,
             row ->

@@ -48,7 +48,9 @@ final class RowUpsert {
       for (int i = 0; i < columns.size(); i++) {
         boolean isSet = i >= keyCount && row.setsField(columns.get(i).getMapping().getField());
         mask.append(isSet ? '1' : '0');
-        if (isSet && !columns.get(i).isGenerated()) {
+        // An identity column cannot be named in an UPDATE, not even in one that finds no row.
+        boolean isInsertedOnly = row.before() == null && columns.get(i).getMapping().isComputed();
+        if (isSet && !columns.get(i).isGenerated() && !isInsertedOnly) {
           setColumns.set(i);
         }
       }
@@ -63,16 +65,33 @@ final class RowUpsert {
 
   /** Unlike ON CONFLICT, this needs no unique index, and leaves unmapped required columns alone. */
   Sql formatStatement() {
+    // The values that are not set must stay those of the old row.
+    return formatStatement(
+        List.of(),
+        checks.requireValues(
+            columns.stream().map(column -> column.getValue("o")).toList(),
+            i -> Sql.of("NOT {}", matchSet(i))));
+  }
+
+  /**
+   * Returns a statement that lets the database change values, and omits the columns of new rows.
+   */
+  Sql formatComputingStatement(List<MappedColumn> defaultedColumns) {
+    return formatStatement(defaultedColumns, Sql.TRUE);
+  }
+
+  private Sql formatStatement(List<MappedColumn> defaultedColumns, Sql updateCheck) {
     List<Integer> written =
         IntStream.range(0, columns.size())
-            .filter(i -> !columns.get(i).isGenerated())
+            .filter(
+                i -> !columns.get(i).isGenerated() && !defaultedColumns.contains(columns.get(i)))
             .boxed()
             .toList();
     return Sql.of(
         "WITH r AS (SELECT * FROM {}), updated AS ({}) INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM r"
             + " WHERE NOT EXISTS (SELECT FROM {} t WHERE {})",
         relation,
-        setColumns.isEmpty() ? Sql.of("SELECT") : formatUpdate(),
+        setColumns.isEmpty() ? Sql.of("SELECT") : formatUpdate(updateCheck),
         table.getSqlName(),
         MappedTable.joinNames(Lists.transform(written, columns::get)),
         Sql.join(", ", Lists.transform(written, this::castValue)),
@@ -80,8 +99,8 @@ final class RowUpsert {
         ChangeStatements.matchKey(table));
   }
 
-  /** The values that are not set must stay those of the old row {@code o}. */
-  private Sql formatUpdate() {
+  /** The check may read the old row {@code o}. */
+  private Sql formatUpdate(Sql updateCheck) {
     List<Sql> assignments =
         setColumns.stream()
             .mapToObj(
@@ -101,9 +120,7 @@ final class RowUpsert {
         columns.size(),
         ChangeStatements.matchKey(table),
         WriteChecks.matchKey(table, "o", values),
-        checks.requireValues(
-            columns.stream().map(column -> column.getValue("o")).toList(),
-            i -> Sql.of("NOT {}", matchSet(i))));
+        updateCheck);
   }
 
   /** Returns the statement that fails unless the table holds the rows, with the values they set. */

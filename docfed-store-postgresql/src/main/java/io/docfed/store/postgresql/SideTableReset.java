@@ -16,13 +16,13 @@ final class SideTableReset {
       """
       SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass)
       FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class c ON c.oid = tgrelid
-      WHERE tgname IN ('{}', '{}') AND tgparentid = 0 AND pronamespace = to_regnamespace({})
+      WHERE tgname IN ({}) AND tgparentid = 0 AND pronamespace = to_regnamespace({})
         AND relnamespace <> pronamespace AND pg_has_role(relowner, 'USAGE')""";
 
   /** The cascade drops the guard triggers. */
   private static final String RELEASE_STATEMENTS =
       """
-      DROP FUNCTION IF EXISTS @.refuse_write, @.check_row, @.raise_exception, @.read_catalog_version CASCADE;
+      DROP FUNCTION IF EXISTS @.refuse_write, @.check_row, @.keep_computed, @.raise_exception, @.read_catalog_version CASCADE;
       DROP TABLE IF EXISTS @.state, @.journal, @.documents, @.loads, @.checksums""";
 
   private SideTableReset() {}
@@ -85,11 +85,7 @@ final class SideTableReset {
         .execute(connection);
     // A disabled guard would otherwise keep the store from opening.
     for (String statement :
-        Sql.of(
-                DROP_QUERY,
-                WriteGuard.GUARD_TRIGGER,
-                WriteGuard.ROW_TRIGGER,
-                Sql.bind(settings.sideSchema(), "text"))
+        Sql.of(DROP_QUERY, WriteGuard.TRIGGER_NAMES, Sql.bind(settings.sideSchema(), "text"))
             .queryStrings(connection)) {
       Sql.of("{}", statement).execute(connection);
     }

@@ -1,6 +1,7 @@
 package io.docfed.store.postgresql;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.nio.charset.StandardCharsets;
@@ -18,15 +19,26 @@ import java.util.regex.Pattern;
  *
  * @param isUnpredictable whether the trigger replaces any value with a time or a serial number, so
  *     that no amendment can supply it
+ * @param replacesValue whether the trigger ignores the value that the statement has
  */
 record TriggerAssignment(
-    String triggerName, String tableName, String columnName, boolean isUnpredictable) {
+    String triggerName,
+    String tableName,
+    String columnName,
+    boolean isUnpredictable,
+    boolean replacesValue) {
   /** The lowest bits of tgtype are ROW and BEFORE, and 4 and 16 are INSERT and UPDATE. */
   private static final String QUERY =
       """
       SELECT DISTINCT tgname, proname, prosrc, tgargs
       FROM {} JOIN pg_trigger ON tgrelid = id JOIN pg_proc p ON p.oid = tgfoid
       WHERE tgtype & 3 = 3 AND tgtype & 20 > 0 AND tgenabled IN ('O', 'A') ORDER BY 1""";
+
+  private static final String ITEM_TRIGGER_QUERY =
+      """
+      SELECT DISTINCT tgname, proname, prosrc, tgargs
+      FROM {} JOIN pg_constraint ON confrelid = id JOIN pg_trigger ON tgrelid = conrelid JOIN pg_proc p ON p.oid = tgfoid
+      WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') ORDER BY 1""";
 
   private static final Pattern COMMENT = Pattern.compile("--.*|/\\*(?s:.*?)\\*/");
 
@@ -38,18 +50,7 @@ record TriggerAssignment(
 
   static List<TriggerAssignment> listAll(Connection connection, CatalogTable table)
       throws SQLException {
-    List<Trigger> triggers =
-        Sql.of(QUERY, table.selectDescendants())
-            .queryRows(
-                connection,
-                row ->
-                    new Trigger(
-                        row.getString(1),
-                        row.getString(2),
-                        COMMENT.matcher(row.getString(3)).replaceAll(" "),
-                        Splitter.on('\0')
-                            .splitToList(new String(row.getBytes(4), StandardCharsets.UTF_8))
-                            .getFirst()));
+    List<Trigger> triggers = listTriggers(connection, QUERY, table);
     List<TriggerAssignment> assignments = new ArrayList<>();
     for (Trigger trigger : triggers) {
       for (String name : table.columns().keySet()) {
@@ -73,11 +74,54 @@ record TriggerAssignment(
                   name,
                   isModificationTime
                       || (!readsColumn
-                          && values.stream().anyMatch(UNPREDICTABLE_VALUE.asPredicate()))));
+                          && values.stream().anyMatch(UNPREDICTABLE_VALUE.asPredicate())),
+                  !readsColumn));
         }
       }
     }
     return assignments;
+  }
+
+  /**
+   * Returns the columns of a header that the triggers of its referring tables update, such as a
+   * total.
+   */
+  static List<TriggerAssignment> listUpdatesByItems(Connection connection, CatalogTable header)
+      throws SQLException {
+    String tableName =
+        Iterables.getLast(Splitter.on("\".\"").split(header.sqlName())).replace("\"", "");
+    String update =
+        "(?is)\\bupdate\\s+(?:only\\s+)?(?:\\S+\\.)?\"?"
+            + Pattern.quote(tableName)
+            + "\\b[^;]*?\\bset\\b([^;]*)";
+    List<TriggerAssignment> assignments = new ArrayList<>();
+    for (Trigger trigger : listTriggers(connection, ITEM_TRIGGER_QUERY, header)) {
+      for (String name : header.columns().keySet()) {
+        Pattern assignment =
+            Pattern.compile("(?i)(?:^|,)\\s*\"?" + Pattern.quote(name) + "\"?\\s*=");
+        if (listMatches(update, trigger).stream()
+            .anyMatch(match -> assignment.matcher(match.group(1)).find())) {
+          assignments.add(
+              new TriggerAssignment(trigger.name(), header.sqlName(), name, true, true));
+        }
+      }
+    }
+    return assignments;
+  }
+
+  private static List<Trigger> listTriggers(Connection connection, String query, CatalogTable table)
+      throws SQLException {
+    return Sql.of(query, table.selectDescendants())
+        .queryRows(
+            connection,
+            row ->
+                new Trigger(
+                    row.getString(1),
+                    row.getString(2),
+                    COMMENT.matcher(row.getString(3)).replaceAll(" "),
+                    Splitter.on('\0')
+                        .splitToList(new String(row.getBytes(4), StandardCharsets.UTF_8))
+                        .getFirst()));
   }
 
   /** PL/pgSQL converts a name without quotes to lower case. */
@@ -100,7 +144,7 @@ record TriggerAssignment(
             tableName,
             columnName,
             isUnpredictable
-                ? "amendments that fire it are refused; leave that column out of the view"
+                ? "amendments that fire it are refused; list its field under store.computed_fields, or leave it out of the view"
                 : "an amendment is refused unless it has the value that the trigger sets");
   }
 }

@@ -18,7 +18,7 @@ final class UnmappedTables {
       WITH managed(id) AS ({})
       SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass)
       FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class c ON c.oid = tgrelid
-      WHERE tgname IN ('{}', '{}') AND tgparentid = 0 AND pronamespace = to_regnamespace({})
+      WHERE tgname IN ({}) AND tgparentid = 0 AND pronamespace = to_regnamespace({})
         AND relnamespace <> pronamespace AND pg_has_role(relowner, 'USAGE')
         AND tgrelid NOT IN (TABLE managed UNION SELECT relid FROM managed, pg_partition_ancestors(id))""";
 
@@ -53,8 +53,7 @@ final class UnmappedTables {
         Sql.of(
                 DROP_QUERY,
                 OwnerRules.selectTableIds(tables),
-                WriteGuard.GUARD_TRIGGER,
-                WriteGuard.ROW_TRIGGER,
+                WriteGuard.TRIGGER_NAMES,
                 Sql.bind(settings.sideSchema(), "text"))
             .queryStrings(connection)) {
       Sql.of("{}", statement).execute(connection);

@@ -25,6 +25,15 @@ final class WriteGuard {
    */
   static final String ROW_TRIGGER = "docfed_check_row";
 
+  /** The names of all of the node's triggers, as a list of literals. */
+  static final String TRIGGER_NAMES =
+      "'%s', '%s', '%s', '%s'"
+          .formatted(
+              GUARD_TRIGGER,
+              ROW_TRIGGER,
+              ComputedColumns.FIRST_TRIGGER,
+              ComputedColumns.LAST_TRIGGER);
+
   private static final Logger LOG = LoggerFactory.getLogger(WriteGuard.class);
 
   /** The fixed search_path keeps a session from substituting its own operators and functions. */
@@ -48,7 +57,7 @@ final class WriteGuard {
         IF {} THEN
           RAISE EXCEPTION 'table % is managed by docfed', TG_TABLE_NAME
             USING ERRCODE = 'insufficient_privilege';
-        ELSIF changed IS NOT NULL THEN
+        ELSIF changed IS NOT NULL AND coalesce(current_setting('docfed.computed_document', true), '') = '' THEN
           RAISE EXCEPTION 'the % of a trigger or a cascading foreign key changes the mapped column %.%',
             TG_OP, TG_TABLE_NAME, changed;
         END IF;
@@ -62,6 +71,7 @@ final class WriteGuard {
       Connection connection, PostgresSettings settings, MappedTable table) throws SQLException {
     SideTables.checkManageable(connection, settings, table);
     installRowTriggers(connection, settings, table);
+    ComputedColumns.installTriggers(connection, settings, table);
     for (String name :
         Sql.of("SELECT id::text FROM {}", selectGuardable(table)).queryStrings(connection)) {
       revokeTriggerPrivileges(connection, name);
@@ -140,6 +150,7 @@ final class WriteGuard {
     String condition = matchOtherSession(matchOtherRole(connection));
     Sql.of(GUARD_FUNCTIONS.replace("@", settings.sideSchema()), condition, condition)
         .execute(connection);
+    ComputedColumns.defineFunction(connection, settings);
   }
 
   /**
@@ -197,6 +208,7 @@ final class WriteGuard {
     }
     enableAlways(connection, table);
     installRowTriggers(connection, settings, table);
+    ComputedColumns.installTriggers(connection, settings, table);
   }
 
   static void recordGuard(Connection connection, PostgresSettings settings, String name)

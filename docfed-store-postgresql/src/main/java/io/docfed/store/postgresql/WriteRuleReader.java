@@ -69,7 +69,7 @@ final class WriteRuleReader {
           WHERE outer_id <> 0),
       program(table_id, name) AS (
         SELECT tgrelid, tgname::text FROM pg_trigger
-          WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname NOT IN ('{}', '{}')
+          WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname NOT IN ({})
         UNION SELECT ev_class, rulename FROM pg_rewrite WHERE ev_type <> '1'
         UNION SELECT polrelid, polname FROM pg_policy WHERE row_security_active(polrelid)
         UNION SELECT table_id, name FROM call
@@ -105,7 +105,7 @@ final class WriteRuleReader {
   static List<WriteRule> readRules(Connection connection, List<MappedTable> tables)
       throws SQLException {
     List<Input> inputs =
-        Sql.of(QUERY, selectTables(tables), WriteGuard.GUARD_TRIGGER, WriteGuard.ROW_TRIGGER)
+        Sql.of(QUERY, selectTables(tables), WriteGuard.TRIGGER_NAMES)
             .queryRows(
                 connection,
                 row ->

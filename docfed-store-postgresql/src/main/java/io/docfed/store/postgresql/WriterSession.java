@@ -115,8 +115,9 @@ final class WriterSession implements AutoCloseable {
    * Runs the work and undoes it. Throws INVALID_REQUEST if a table refuses the data, and OVERLOADED
    * if the work needs a lock that another session holds.
    */
-  void rollBack(Database.Work<?> work) {
-    runTransaction(
+  @CanIgnoreReturnValue
+  <T> T rollBack(Database.Work<T> work) {
+    return runTransaction(
         connection -> {
           Sql.of(DRY_RUN_SETTINGS).execute(connection);
           return work.run(connection);

@@ -122,6 +122,11 @@ public final class PrepareService implements Runnable, AutoCloseable {
   }
 
   /** Runs on the event loop. */
+  public void submitComputation(ServerCall call) {
+    runWhenCurrent(call, () -> checkExecutor.execute(() -> call.runHandler(this::computeValues)));
+  }
+
+  /** Runs on the event loop. */
   public void submitWriteRuleQuery(ServerCall call) {
     runWhenCurrent(call, () -> checkExecutor.execute(() -> call.runHandler(this::listWriteRules)));
   }
@@ -164,6 +169,19 @@ public final class PrepareService implements Runnable, AutoCloseable {
       }
       call.respond(
           Codecs.encode(output -> Codecs.writeList(output, affected, UnmappedData::write)));
+    } catch (RuntimeException e) {
+      throw state.classifyStoreFailure(e);
+    }
+  }
+
+  private void computeValues(ServerCall call) {
+    call.getDeadline().check();
+    ByteReader input = new ByteReader(call.getPayload());
+    input.readVarLong();
+    input.readVarLong();
+    DocumentChange change = checkChange(DocumentChange.read(input));
+    try {
+      call.respond(Codecs.encode(storage.call(data -> data.store.computeValues(change))::write));
     } catch (RuntimeException e) {
       throw state.classifyStoreFailure(e);
     }

@@ -125,7 +125,9 @@ record RowStatements(MappedTable table, DocumentId id) {
     List<@Nullable String> literals = table.formatRow(id, row);
     Map<String, Sql> valuesByName = new LinkedHashMap<>();
     for (int index = 0; index < columns.size(); index++) {
-      if (!columns.get(index).isGenerated()) {
+      boolean takesDefault =
+          literals.get(index) == null && columns.get(index).getMapping().isComputed();
+      if (!columns.get(index).isGenerated() && !takesDefault) {
         valuesByName.putIfAbsent(
             columns.get(index).getSqlName(), bindValue(columns.get(index), literals.get(index)));
       }
