@@ -96,7 +96,7 @@ public final class DefinitionPlanner {
     ConfigNode file = ConfigNode.parse(fileName, files.federationText());
     StepList steps = new StepList(file);
     Federation after = files.federation();
-    new SchemaComparison(before.getSchema(), after.getSchema(), steps).addSteps();
+    SchemaComparison.of(before, after, steps).addSteps();
     compareSources(file, after, steps);
     addRebaselines(rebaselinedNames, steps);
     ConfigNode activeFile = ConfigNode.parse(ClusterDefinition.FILE_NAME, active.federationText());
@@ -144,7 +144,7 @@ public final class DefinitionPlanner {
             fragment.name());
       }
     }
-    new SchemaComparison(earlier.getSchema(), later.getSchema(), steps).addSteps();
+    SchemaComparison.of(earlier, later, steps).addSteps();
     for (Source source : earlier.getSources()) {
       Source successor = later.findSource(source.name());
       if (successor != null) {

@@ -4,15 +4,29 @@ import static io.docfed.definition.plan.Step.Effect.COMPATIBLE;
 import static io.docfed.definition.plan.Step.Effect.DISCARDS_DATA;
 import static io.docfed.definition.plan.Step.Effect.INCOMPATIBLE;
 
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigException;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Compares two schemas by position, and refuses a change that would misread stored rows. */
-record SchemaComparison(Schema before, Schema after, StepList steps) {
+record SchemaComparison(Schema before, Schema after, Predicate<Field> isStored, StepList steps) {
+  static SchemaComparison of(Federation before, Federation after, StepList steps) {
+    // The history may have values of a removed source, whose fields are no longer known.
+    return new SchemaComparison(
+        before.getSchema(),
+        after.getSchema(),
+        field ->
+            !before.getRemovedSourceNames().isEmpty()
+                || !before.getGroup(field).sources().stream().allMatch(Source::readOnly),
+        steps);
+  }
+
   /** A policy or a prepared statement that has the name would silently mean the other part. */
   private static final String REUSED_NAME =
       "this name has another meaning now; apply its rename or drop first";
@@ -118,19 +132,25 @@ record SchemaComparison(Schema before, Schema after, StepList steps) {
     if (old.type().equals(next.type()) && old.nullable() == next.nullable()) {
       return;
     }
-    if (!old.type().widensTo(next.type()) || (old.nullable() && !next.nullable())) {
+    boolean keepsStoredValues = old.type().widensTo(next.type());
+    boolean isReadAgain = old.type().isNumeric() && next.type().isNumeric() && !isStored.test(old);
+    if (!(keepsStoredValues || isReadAgain) || (old.nullable() && !next.nullable())) {
       throw createError(
           fragment,
           next,
           ("its type cannot change from %s to %s. A field can become nullable, an INTEGER a BIGINT,"
-                  + " and a DECIMAL can get a larger precision at the same scale")
+                  + " and a DECIMAL can get a larger precision at the same scale. A number that only read-only sources have ever held can get any numeric type")
               .formatted(formatType(old), formatType(next)));
     }
     // Rows are encoded between nodes according to their fields' nullability.
     steps.add(
-        old.nullable() == next.nullable() ? COMPATIBLE : INCOMPATIBLE,
-        "widen field %s from %s to %s"
-            .formatted(formatName(fragment, next), formatType(old), formatType(next)));
+        keepsStoredValues && old.nullable() == next.nullable() ? COMPATIBLE : INCOMPATIBLE,
+        "%s field %s from %s to %s"
+            .formatted(
+                keepsStoredValues ? "widen" : "change",
+                formatName(fragment, next),
+                formatType(old),
+                formatType(next)));
   }
 
   private ConfigException createError(Fragment fragment, Field field, String reason) {
