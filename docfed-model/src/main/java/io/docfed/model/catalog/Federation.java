@@ -4,6 +4,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.subquery.FieldFilter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -175,5 +176,13 @@ public final class Federation {
 
   public Shard getShard(Source source, DocumentId id) {
     return getShards(source).get(source.getShardNumber(id));
+  }
+
+  /** Returns whether a source or a materialized view indexes the field for text filters. */
+  public boolean hasTextIndex(Field field) {
+    return Stream.concat(
+            getSources().stream(), getMaterializedViews().stream().map(MaterializedView::source))
+        .map(source -> source.capabilities().filters().getOrDefault(field, Set.of()))
+        .anyMatch(operators -> operators.contains(FieldFilter.Operator.TEXT));
   }
 }

@@ -16,6 +16,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,19 @@ final class FilterExtractor {
   private final WorkMeter meter = WorkMeter.getCurrent(null);
   private long textLength;
 
+  private final Predicate<Field> allowsTextFilter;
+
   FilterExtractor(@Nullable Object[] parameters) {
+    this(parameters, _ -> true);
+  }
+
+  FilterExtractor(@Nullable Object[] parameters, Predicate<Field> allowsTextFilter) {
     constants = new EvaluationContext(parameters);
+    this.allowsTextFilter = allowsTextFilter;
+  }
+
+  boolean allowsTextFilter(Field field) {
+    return allowsTextFilter.test(field);
   }
 
   /** Counts a text for each use, because each filter and each subquery may get a copy. */

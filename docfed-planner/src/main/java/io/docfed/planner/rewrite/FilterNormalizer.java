@@ -37,7 +37,9 @@ public final class FilterNormalizer {
 
   public FilterNormalizer(Federation federation, @Nullable Object[] parameters) {
     this.federation = federation;
-    extractor = new FilterExtractor(parameters);
+    // A store may test a text filter on documents that a row filter hides. So a field gets one only
+    // if the federation has chosen that for it, by declaring an index.
+    extractor = new FilterExtractor(parameters, federation::hasTextIndex);
     enclosingFilters =
         new EnclosingFilters(extractor, field -> mayHoldInvalidValues(federation, field));
     identityField =

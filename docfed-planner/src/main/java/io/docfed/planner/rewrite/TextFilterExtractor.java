@@ -126,6 +126,7 @@ record TextFilterExtractor(
       Expression operand, TextPattern.Kind kind, Expression pattern, float minSimilarity) {
     Field field = fieldResolver.apply(operand);
     if (field == null
+        || !constants.allowsTextFilter(field)
         || !Expressions.isConstant(pattern)
         || !(constants.evaluate(pattern) instanceof String source)
         || source.length() > TextPattern.MAX_SOURCE_LENGTH

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.mediator.access.Role;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
-import io.docfed.model.catalog.MaterializedView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
@@ -20,9 +19,7 @@ import io.docfed.server.runtime.ClusterMonitor;
 import io.docfed.server.runtime.DefinitionStatus;
 import io.docfed.server.runtime.MediatorRuntime;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** The schema with the sources of its parts, and the state of those sources. */
 public final class CatalogEndpoints {
@@ -89,16 +86,7 @@ public final class CatalogEndpoints {
     node.put("name", field.name())
         .put("type", field.type().toString())
         .put("nullable", field.nullable());
-    if (Stream.concat(
-            federation.getSources().stream(),
-            federation.getMaterializedViews().stream().map(MaterializedView::source))
-        .anyMatch(
-            source ->
-                source
-                    .capabilities()
-                    .filters()
-                    .getOrDefault(field, Set.of())
-                    .contains(FieldFilter.Operator.TEXT))) {
+    if (federation.hasTextIndex(field)) {
       node.put("text_indexed", true);
     }
   }
