@@ -106,7 +106,8 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.6.0-1</version>
+        <!-- 1.6 looks its functions up in every loaded library, and can find the copy in RocksDB. -->
+        <version>1.5.7-9</version>
       </dependency>
       <dependency>
         <groupId>com.google.guava</groupId>

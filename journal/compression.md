@@ -36,7 +36,9 @@ At 3 billion dossiers, one thread wrote and compressed the 3.5 MB of a `top_valu
 | level -1 | 8.2 | 837 |
 | **Zstandard's own workers, 3 of them, with jobs of 512 KiB and no overlap** | 5.2 | 676 |
 
-The workers compress while the handler writes the next chunks, and the body stays one frame. Only interactive queries get them, from their first full chunk on. Compression now also reads the response buffer directly, which saves a copy.
+The workers compress while the handler writes the next chunks, and the body stays one frame. Only interactive queries get them, from their first full chunk on.
+
+The workers exposed a fault of zstd-jni 1.6. It looks its functions up in all libraries of the class loader, and RocksDB's exports a copy without threads. With RocksDB loaded first, 5 of 8 processes took that copy, and each large page failed with "Unsupported parameter". The build now uses 1.5.7, whose JNI functions are its own. It needs direct buffers, so a chunk is copied once, as before.
 
 - Not built: a frame for each chunk, on virtual threads. Some clients decode only the first frame.
 - Not built: writing the JSON on several threads. At 160 MB/s the link takes 4 ms for the page, and one writer 3.

@@ -5,10 +5,8 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
-import io.docfed.model.io.ByteWriter;
 import io.docfed.rpc.ZstdCodec;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -67,15 +65,16 @@ abstract sealed class ContentEncoder implements AutoCloseable {
   /** Returns the value of Content-Encoding. */
   abstract String getName();
 
-  /** Consumes the content, and returns the next bytes of the encoded body. */
-  final ByteBuf encodeChunk(ByteWriter content, ByteBufAllocator allocator, Flush flush) {
-    ByteBuf output = allocator.directBuffer(content.size() / EXPECTED_RATIO + MIN_WRITABLE_BYTES);
+  /** Releases the content, which is a direct buffer, and returns the next bytes of the body. */
+  final ByteBuf encodeChunk(ByteBuf content, Flush flush) {
+    ByteBuf output =
+        content.alloc().directBuffer(content.readableBytes() / EXPECTED_RATIO + MIN_WRITABLE_BYTES);
     try {
-      compress(ByteBuffer.wrap(content.getArray(), 0, content.size()), output, flush);
-      content.setSize(0);
+      compress(content.nioBuffer(), output, flush);
       return output.retain();
     } finally {
       output.release();
+      content.release();
     }
   }
 
@@ -115,7 +114,7 @@ abstract sealed class ContentEncoder implements AutoCloseable {
       boolean isComplete = false;
       while (!isComplete) {
         ByteBuffer target = getWritableBuffer(output);
-        boolean isFlushed = context.compressByteBufferStream(target, input, directive);
+        boolean isFlushed = context.compressDirectByteBufferStream(target, input, directive);
         output.writerIndex(output.writerIndex() + target.position());
         isComplete =
             directive == EndDirective.CONTINUE

@@ -233,10 +233,8 @@ public final class Exchange implements JsonSink {
   }
 
   private ByteBuf encodeBuffer(ContentEncoder.Flush flush) {
-    ByteBuf encoded =
-        encoder == null
-            ? ClientOutput.drainBuffer(channel, getBuffer())
-            : encoder.encodeChunk(getBuffer(), channel.alloc(), flush);
+    ByteBuf content = ClientOutput.drainBuffer(channel, getBuffer());
+    ByteBuf encoded = encoder == null ? content : encoder.encodeChunk(content, flush);
     if (bulkWindow != null && sentBodyBytes > MAX_INTERACTIVE_BYTES) {
       bulkWindow.limitSendBuffer();
       bulkWindow = null;

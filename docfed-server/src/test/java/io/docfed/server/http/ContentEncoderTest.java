@@ -42,6 +42,12 @@ class ContentEncoderTest {
     }
   }
 
+  /** That binding took its functions from RocksDB's library in about half of all processes. */
+  @Test
+  void zstandardLibraryHasNoBindingThatSearchesOtherLibraries() {
+    assertThat(Zstd.class.getResource("ZstdBinding.class")).isNull();
+  }
+
   private static ContentEncoder createEncoder() {
     return requireNonNull(ContentEncoder.negotiateEncoder(List.of("zstd")));
   }
@@ -55,7 +61,9 @@ class ContentEncoderTest {
         chunk.writeBytes(("{\"amount\":" + random.nextLong() + "},").getBytes(UTF_8));
       }
       plain.writeBytes(chunk.toByteArray());
-      ByteBuf encoded = encoder.encodeChunk(chunk, ByteBufAllocator.DEFAULT, flush);
+      ByteBuf encoded =
+          encoder.encodeChunk(
+              ByteBufAllocator.DEFAULT.directBuffer().writeBytes(chunk.toByteArray()), flush);
       body.writeBytes(ByteBufUtil.getBytes(encoded));
       encoded.release();
     }
