@@ -175,3 +175,9 @@ and report. They were chosen from the schema and the sources' capabilities, with
 predicates, disjunctions, negations, orders, empty answers, old years and counts. Each runs as one
 statement, and as hand-made plans in which the client sends single-source statements and joins their
 ids. Both are charged only the mediator's `elapsed_ms`, and must return the same rows.
+
+## Owners' traffic
+
+An owner does not learn the commit number of its transaction, so the reference cannot know its values at a snapshot. The owners therefore change only values that no standard search filters on and no amendment writes: the duty of the other line items, due dates, and a number at the end of names and findings. The samples are compared without those, and every answer is checked for their sums. Changing statuses or amounts would move documents in and out of the views, which is more realistic, but no answer could then be checked for missing rows.
+
+The driver first rejected a negative duty as a wrong answer, which these transactions can leave. Its own unit test found that.

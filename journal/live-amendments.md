@@ -57,6 +57,8 @@ Earlier writers of a locked row precede the barrier, and later ones wait until a
 
 `CaptureSimulation` also runs the real registry, resolver and locked documents against attempts that update, move and create. Mediators die between any two calls, commits are lost, repeated and delayed, sessions end, two nodes compete, and an operator commits or rolls back prepared transactions. After every commit the mirror must equal the database at the logged position, plus the committed attempts without an echo. At the end nothing is prepared, and the database has every committed attempt. It detects two injected defects: no row locks, and a commit before the release.
 
+`docfed verify` ran once for 75 s against four live sources on separate processes. It paused three source nodes and the mediator for 5 to 7 s each, and killed a source node, a log member and the mediator. It found no violation among 15,284 owners' transactions, 674 amendments and 1,510 complete answers, and no prepared transaction was left. Its owners and officers write different fields of the same rows, so a write from a stale row changes a sum.
+
 ## What went wrong
 
 - Seed 175 of the simulation moved a document after its owner had inserted an *invalid* item between the lock and the barrier. The mirror lacks such a row, so it equalled the locked rows. The release now checks the invalid rows too.

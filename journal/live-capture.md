@@ -127,4 +127,4 @@ The simulation caught a mistake in the first change. A batch whose spilled rows 
 
 In the first run the four WAL senders took 0.21 cores and all other sessions 0.64. Each sender decodes the whole WAL of the shared server, so one owner with one slot pays less than that third. Its throughput with and without capture is not measured.
 
-A commit cost about 3.5 ms of CPU in all: 0.7 on the capture thread, 0.9 in its mirror, 1.2 in the log's members and 0.7 in the database. So the interval is now 50 ms, which bounds 33 sources to 660 commits a second instead of 1,650. Its effect is not measured. An amendment's barrier commits at once.
+A commit cost about 3.5 ms of CPU in all: 0.7 on the capture thread, 0.9 in its mirror, 1.2 in the log's members and 0.7 in the database. So the interval is now 50 ms, which bounds 33 sources to 660 commits a second instead of 1,650. Two runs with it, at 820 owner transactions/s, 10 amendments/s and 10 searches/s, had a visibility of p50 102 and 89 ms, and p99 347 and 905 ms. The load average was 180, and a third run at 240 missed half of its requests, so they say little about the target of 250 ms. An amendment's barrier commits at once.
