@@ -32,13 +32,13 @@ import java.util.stream.IntStream;
 final class TestLogCluster implements AutoCloseable {
   static final Credentials CREDENTIALS = Credentials.ofSecret("the-secret-of-this-test");
   static final int MEMBER_COUNT = 3;
-  private static final int NODE_COUNT = 6;
+  private static final int MEMBER_CAPACITY = 6;
 
   final Topology topology;
   private final Path root;
   private final long snapshotIntervalBytes;
-  private final CommitLogNode[] nodes = new CommitLogNode[NODE_COUNT];
-  private final Topology allNodes = createTopology(NODE_COUNT);
+  private final CommitLogNode[] nodes = new CommitLogNode[MEMBER_CAPACITY];
+  private final Topology allNodes = createTopology(MEMBER_CAPACITY);
   private final Transport transport = new Transport(CREDENTIALS, 1);
 
   TestLogCluster(Path root, long snapshotIntervalBytes) {
@@ -146,7 +146,7 @@ final class TestLogCluster implements AutoCloseable {
     AtomicInteger leader = new AtomicInteger();
     waitUntil(
         () -> {
-          leader.set(IntStream.range(0, NODE_COUNT).filter(isLeader::apply).findAny().orElse(-1));
+          leader.set(IntStream.range(0, MEMBER_CAPACITY).filter(isLeader::apply).findAny().orElse(-1));
           return leader.get() >= 0;
         });
     return leader.get();

@@ -1,5 +1,7 @@
 package io.docfed.systemtests.release;
 
+import java.util.regex.Pattern;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -93,6 +95,15 @@ final class ReleaseFixture implements AutoCloseable {
     }
     server.execute(
         ADOPTED_DATABASE, Resources.toString(getResource("tables.sql"), StandardCharsets.UTF_8));
+  }
+
+  /** Moves the nodes from the release's ports, on which another process may listen, to the test's. */
+  void moveNodesToReservedPorts() throws IOException {
+    Path file = cluster.resolvePath("cluster/cluster.yaml");
+    String text = Files.readString(file);
+    Pattern port = Pattern.compile("(?<=127\\.0\\.0\\.1:)\\d+");
+    int firstPort = port.matcher(text).results().mapToInt(match -> Integer.parseInt(match.group())).min().orElseThrow();
+    Files.writeString(file, port.matcher(text).replaceAll(match -> Integer.toString(Integer.parseInt(match.group()) - firstPort + cluster.getFirstPort())));
   }
 
   private List<String> listSourceNames(String storeType) {
