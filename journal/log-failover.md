@@ -39,3 +39,7 @@ A caller waited for the read in flight and then for its own: 1.5 round trips on 
 37 processes and the driver on 4 cores, 100,000 dossiers, 300 searches and 100 amendments a second. The p99 of the worst second was 165, 166 and 115 ms for three pauses of the leader, and under 50 ms for a follower's. No request missed.
 
 A kill took 676 ms. All 33 sources' polls fail at once then, and the probable cause is that their searches for a leader took the cores from the election. A failed poll now waits about 300 ms unless a request needs a commit.
+
+With that change, five members, 150 searches a second and a load average of 130, two kills of the leader had a successor after 125 and 165 ms. The worst second's p99 was 247 ms, with no miss, but seconds without a fault reached 233 ms. The same run erased one member while another stayed dead, and then returned to three members.
+
+In one earlier run with three members, at a load average of 90, a kill held searches for 4.9 s over five terms: a new leader did not hear from its follower in time. A stalled disk or starvation is the probable cause, and was not established. Since then, a member that has granted its vote leaves that election to Raft's timers.

@@ -146,7 +146,8 @@ final class TestLogCluster implements AutoCloseable {
     AtomicInteger leader = new AtomicInteger();
     waitUntil(
         () -> {
-          leader.set(IntStream.range(0, MEMBER_CAPACITY).filter(isLeader::apply).findAny().orElse(-1));
+          leader.set(
+              IntStream.range(0, MEMBER_CAPACITY).filter(isLeader::apply).findAny().orElse(-1));
           return leader.get() >= 0;
         });
     return leader.get();

@@ -75,11 +75,15 @@ abstract class ReleaseCompatibilityTest {
   void restoresBackupOfTheRelease() throws Exception {
     JsonNode expected = fixture.readAnswers("backup-answers.json");
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
-    fixture.createEmptyDatabases(); fixture.moveNodesToReservedPorts();
+    fixture.createEmptyDatabases();
+    fixture.moveNodesToReservedPorts();
 
-cluster.runCommand("restore", "--from", cluster.resolvePath("backup").toString(), "--all").requireSuccess(); startCluster();
+    cluster
+        .runCommand("restore", "--from", cluster.resolvePath("backup").toString(), "--all")
+        .requireSuccess();
+    startCluster();
 
-assertAnswers(expected);
+    assertAnswers(expected);
     cluster.runCommand("user", "confirm", "alice").requireSuccess();
     assertAnalystAnswer(expected, cluster.runCommand("token", "issue", "alice").requireSuccess());
     assertAmendmentsSurviveRestart(expected);

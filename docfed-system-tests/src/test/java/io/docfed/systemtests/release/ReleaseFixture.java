@@ -1,7 +1,5 @@
 package io.docfed.systemtests.release;
 
-import java.util.regex.Pattern;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -19,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -97,13 +96,26 @@ final class ReleaseFixture implements AutoCloseable {
         ADOPTED_DATABASE, Resources.toString(getResource("tables.sql"), StandardCharsets.UTF_8));
   }
 
-  /** Moves the nodes from the release's ports, on which another process may listen, to the test's. */
+  /**
+   * Moves the nodes from the release's ports, on which another process may listen, to the test's.
+   */
   void moveNodesToReservedPorts() throws IOException {
     Path file = cluster.resolvePath("cluster/cluster.yaml");
     String text = Files.readString(file);
     Pattern port = Pattern.compile("(?<=127\\.0\\.0\\.1:)\\d+");
-    int firstPort = port.matcher(text).results().mapToInt(match -> Integer.parseInt(match.group())).min().orElseThrow();
-    Files.writeString(file, port.matcher(text).replaceAll(match -> Integer.toString(Integer.parseInt(match.group()) - firstPort + cluster.getFirstPort())));
+    int firstPort =
+        port.matcher(text)
+            .results()
+            .mapToInt(match -> Integer.parseInt(match.group()))
+            .min()
+            .orElseThrow();
+    Files.writeString(
+        file,
+        port.matcher(text)
+            .replaceAll(
+                match ->
+                    Integer.toString(
+                        Integer.parseInt(match.group()) - firstPort + cluster.getFirstPort())));
   }
 
   private List<String> listSourceNames(String storeType) {
