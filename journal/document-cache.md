@@ -36,3 +36,15 @@ A live source's commits have wide bounds, so each emptied the first version of t
 ## Outages
 
 The first version answered from the cache while a source was paused. The answers were right, but whether a query failed then depended on what had been asked before, and a test of a paused source failed. An entry now answers only if its shards are not known to be unreachable, and if a page of the same projection has fetched within 25 ms. That costs a busy mediator at most 40 further fetches a second.
+
+## Results
+
+| Data set | Traffic | Documents found |
+|---|---|--:|
+| 1 million dossiers, a cache of 512 MiB | the standard mix, first 90 s | 66% |
+| the same, after some minutes of that mix | `--uniform`, 40 s | 72% |
+| 3 billion | the standard mix | 45% |
+
+Each is one run, and the first precedes the rules under [Outages](#outages). `--uniform` was not run at a size where the cache holds a small share of the documents, nor any size with live sources.
+
+At 1 million, the bytes from sources fell from 16.7 to 3.1 KB a search, and the calls from 0.6 to 0.3. At 3 million and 7,000 searches/s, the sources' CPU time fell from 0.62 to 0.49 ms a search, in a build with [other changes](search-cpu.md#the-third-round) too. **The mediator gained nothing there**, which was a wrong guess: a lookup costs about 2 µs a document, probably in cache misses, and a page with one missing document still pays for a whole call.

@@ -28,3 +28,9 @@ No row and no error leaves before step 4 or 5, so a mediator that cannot read th
 Clocks decide only whether to try. A mediator does so if its fastest read so far took 1 ms, and while fewer than one query in 20 is discarded. A statement that sorts or groups in the mediator is excluded, because its first row can take seconds.
 
 The audit log's first record names E, and its last one S.
+
+## Results
+
+The gain was not measured alone. `EarlyReadTest` fails if the count at E is left out.
+
+The first version judged the round trip by the last 512 reads. At 10,000 searches/s that is 50 ms, so saturated processors could have turned it on, and added load. That was found by reading, not in a run.

@@ -82,3 +82,49 @@ The interval is now 0.2 ms for each request that shared the last read or sync, u
 - **The parallel collector** in the mediator missed most searches at 5,000/s. The cause was not examined.
 - **Other Zstandard settings** on six real answers: windows of 128 KiB to 1 MiB, hash tables of 2^10 to 2^13 entries and levels 1 to -3 took 1.55 to 1.95 µs a KB, against 1.79. The fastest lost a third of the ratio.
 - **gzip's fastest level for rotated audit files** would save about 4 µs a search, and keep a fifth fewer records in the same space.
+
+## The third round
+
+The target was 0.75 ms a search at 7,000/s. **It was missed.** 3 million dossiers on 16 cores shared with the driver, three alternating pairs of runs. The new build has the [document cache](document-cache.md), the [scheduler](admission.md#one-scheduler) and concurrent collection in busy sources and log nodes, beside an hour of other changes. The host withheld CPU time in the second run of the old build and the first of the new one.
+
+| | bcdf811c | da5d61b4 |
+|---|---|---|
+| 7,000/s: CPU ms a search | 1.56, 1.56, 1.48 | 1.45, 1.46, 1.36 |
+| of which the mediator | 0.83, 0.83, 0.82 | 0.83, 0.84, 0.81 |
+| sources | 0.62, 0.62, 0.56 | 0.49, 0.50, 0.44 |
+| p99 ms | 53, 278, 27 | 86, 44, 22 |
+| 10,000/s: p99 ms | misses, misses, 297 | misses, 197, misses |
+| 2,000 amendments/s beside 1,500 searches/s for 10 s: p99 ms of searches | 15, 51, 20 | 61, 15, 18 |
+| of amendments | 36, 107, 46 | 94, 40, 45 |
+| 15 s at 1,500/s from the second second after a restart: p99 ms, without a miss | 302, 124, 21 | 108, 519, 26 |
+
+Only the CPU time differs by more than the spread. In both builds, the step from 1,500 to 7,000/s got 429s or waits of seconds for 3 to 25 s, probably while 37 JVMs compiled.
+
+What stands in the way is a flat profile. Shares of the mediator at 1,500/s, on four busy cores:
+
+| Part | % |
+|---|--:|
+| JSON, and its copy | 15 |
+| the client's socket and HTTP | 14 |
+| the search in views | 12 |
+| planning and binding | 11 |
+| the cache and the fetches | 11 |
+| amendments, and applying them to the views | 10 |
+| audit | 8 |
+| RPC | 8 |
+
+The mediator makes 5.5 context switches a search, and their direct cost is about 5%. So one thread for a light search, prepared plans and a cheaper audit record would each gain 1 to 3% of the whole, and none was built. The 30 ports used 560 ms a second for 150 amendments: 130 in their compilers eight minutes after the start, and about 350 in a fetch, a prepare with its sync, and an apply, each on a thread of its own. The JDK's ahead-of-time cache was not tried again, and the cost of TLS was not measured again.
+
+### Pauses of sources
+
+Under the serial collector, the tariff stopped for 281 ms within four minutes of traffic. Sources and log nodes now use G1, except for small heaps and for partitions that crowd one machine. Its pauses were not measured.
+
+### Slow machines
+
+At 3 billion, the slowest searches waited for machines whose hosts withheld CPU time. Three changes followed, of which none has run at that size:
+
+- A hedge waited five times the mean latency, which the stalls themselves raise. It now waits for the latency that 4% of the shard's calls exceed, and at least 10 ms.
+- Calls returned to the slow replica 0.5 s after it lost a hedge. They now stay with the winner.
+- `docfed bench --least-busy` chooses among three mediators by outstanding requests and recent latency.
+
+A source also refuses a heavy subquery that would wait for a third of its remaining time, and keeps medium searches off most of its workers. Before, an overload of searches on line items ended in 503 and 504, for other queries too.
