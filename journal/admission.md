@@ -70,6 +70,8 @@ Those mechanisms are gone. One queue class serves five levels (`Level`), which d
 
 Amendments had 1,024 slots, more than most clients have connections, so their queue never formed and they waited inside the sources instead. They now have 128. An adaptive limit was tried first: 2,500 amendments a second on four busy cores then still timed out in the client, probably because noise raised the limit above its 400 connections. A lease lasts 0.1 s instead of 1 s while a node is stalled, so that the smaller lane does not fill with requests for that node.
 
+Two runs on four cores of a machine with a load average near 180 differ. At 1,500 amendments/s, 1,480 committed, 13,362 got 429 and none timed out, while searches had a median of 0.5 s. At 2,000/s with a delay of 2.5 ms on every node, none committed in time, some timed out, and 16 of 1,119 searches missed. Probably each amendment then outlasted its lease, so that the lane admitted all 400 connections. Not tried: expiring leases only while other requests complete quickly.
+
 ## One memory pool
 
 Consumers' limits added up to 1.4 times a mediator's heap. `HeapShare` now lists them, and those that can hold much count in one `MemoryPool` of 7/8 of the heap: requests, evaluation in views, id bitmaps, unflushed changes, earlier versions and pending rows. The pool is static, because the heap is the process's. The sites that derive a number of threads or rows from the heap's size still reserve nothing.

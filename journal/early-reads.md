@@ -31,6 +31,6 @@ The audit log's first record names E, and its last one S.
 
 ## Results
 
-The gain was not measured alone. `EarlyReadTest` fails if the count at E is left out.
+With a delay of 2.5 ms on every node, 200,000 dossiers and 150 searches/s, the median was 9.2 ms against 11.1 with `early_reads: never`, and the typical search waited 2.8 ms for the log against 4.7. Each is one run on four cores of a very busy machine. The views were local and most documents cached, so there was little to overlap. `EarlyReadTest` fails if the count at E is left out.
 
 The first version judged the round trip by the last 512 reads. At 10,000 searches/s that is 50 ms, so saturated processors could have turned it on, and added load. That was found by reading, not in a run.
