@@ -263,7 +263,7 @@
   </build>
 
   <profiles>
-    <!-- Omits the tests that start a cluster or a database, and the long randomized ones. -->
+    <!-- Omits the tests that start a cluster, a server or a database, the benchmark's, and the long ones. -->
     <profile>
       <id>quick</id>
       <build>
@@ -272,14 +272,29 @@
             <groupId>org.apache.maven.plugins</groupId>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
+              <forkCount>3</forkCount>
+              <!-- These JVMs end before the optimizing compiler would pay off. -->
+              <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g -XX:TieredStopAtLevel=1</argLine>
               <excludes>
                 <exclude>io/docfed/systemtests/**</exclude>
+                <exclude>io/docfed/cli/ClientCommandsTest</exclude>
+                <exclude>io/docfed/cli/plan/PlanCommandTest</exclude>
                 <exclude>io/docfed/capture/postgresql/**</exclude>
                 <exclude>io/docfed/commitlog/raft/**</exclude>
                 <exclude>io/docfed/source/node/*</exclude>
                 <exclude>io/docfed/store/mongodb/**</exclude>
                 <exclude>io/docfed/store/postgresql/**</exclude>
                 <exclude>io/docfed/view/node/**</exclude>
+                <exclude>io/docfed/benchmark/**</exclude>
+                <exclude>io/docfed/server/*</exclude>
+                <exclude>io/docfed/store/http/**</exclude>
+                <exclude>io/docfed/rpc/MutualTlsTest</exclude>
+                <exclude>io/docfed/rpc/ReconnectionTest</exclude>
+                <exclude>io/docfed/rpc/TransportTest</exclude>
+                <exclude>io/docfed/store/embedded/Large*</exclude>
+                <exclude>**/CrashRecoveryTest</exclude>
+                <exclude>**/SilentDamageTest</exclude>
+                <exclude>**/*SimulationTest</exclude>
                 <exclude>**/*ConformanceTest</exclude>
                 <exclude>**/*FuzzTest</exclude>
                 <exclude>**/*$*</exclude>

@@ -17,6 +17,13 @@ The first such run failed with "address already in use": module tests drew rando
 
 Longest-first ordering was not built. Surefire keeps those times in a file that each run rewrites.
 
-`./docfed test --quick` selects by package, so that a new test needs no tag.
+`./docfed test --quick` selects by package, so that a new test needs no tag. Its first selection had not ended after 14 minutes on 4 contended cores, with a load average of 100 to 240 on a machine of 32. One run of each further step, on the same cores:
+
+| Step | Wall | CPU |
+|---|--:|--:|
+| Without the simulations, the servers' tests, the damage sweeps and the benchmark's, including compilation | 306 s | 474 s |
+| Also without two command tests, with only the first JIT tier, and already compiled | 238 s | 259 s |
+| Three JVMs for each module, because the modules form a chain | 176 s | 338 s |
+
 
 With about 60,000 more lines of code and tests, two runs took 14 min 44 s and 13 min 46 s, the second with almost nothing beside it. In that one, the first compressed call of `TransportTest` got no answer for 1.2 s. The likely cause, not confirmed, is that zstd's native library was extracted on an event loop while ten clusters started on the same disk. With compression forced on, a transport now loads it at its creation. With `auto`, the first connection from another machine still loads it on an event loop.
