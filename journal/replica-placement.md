@@ -89,5 +89,7 @@ A member is moved like a replica, but its promotion is the log's [own change of 
 
 - `PlacementTest` has four network namespaces and TLS. It joins a machine, renews the certificates, kills a site and then the controller, brings the site back with its old disk, and drains the new machine, under recorded traffic of which no request may fail. Its first run found that `cluster start` on the returning machine reported an error, because the agent stopped the replaced nodes while the command watched them.
 - Five random requests under `docfed verify`, each followed by a killed controller or a killed and emptied learner: four completed unaided and one was refused, with no violation in 12,825 operations. Four requests got no response, all in the cold first ten seconds, before any move.
+- The loss of a machine with three replicas, beside a spare, under `docfed bench` at 60 searches a second: no miss, and a p99 of 169 ms against 218 ms before it, on four overloaded cores.
+- An upgrade under that traffic missed its target there: 7 of 7,849 searches and 83 of 2,598 amendments took over 10 s or stayed pending, and none was wrong. Up to seven JVMs started at once on the cores that all five hosts shared. It was not repeated on separate machines.
 - An upgrade of five hosts took 137 s on four overloaded cores. With a repair timeout of 10 s, the slow restarts started six repairs, and each was rolled back when its replica returned.
 - A backup ran across a move, and a member of the log moved afterwards. `restore --all` brought back the earlier members. `cluster status --wait` then waited for the later member, which it had read before the log answered; it now follows the placement.

@@ -90,7 +90,9 @@ public final class CommitApplier {
 
   /** Waits briefly for the next commits, and applies as many as the store can take. */
   public ReplicaEvent applyNextPage() {
+    state.setFollowerBusy(false);
     CommitPage page = log.readCommits(shard.getName(), position, lifetime);
+    state.setFollowerBusy(true);
     if (!state.isReady()) {
       emptyFields.scanLogOnce(page, lifetime);
     }

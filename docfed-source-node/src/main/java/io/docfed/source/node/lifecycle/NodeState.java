@@ -65,6 +65,7 @@ public final class NodeState {
   private volatile long appliedCommit;
 
   private volatile boolean applying;
+  private volatile boolean followerBusy;
   private volatile Progress progress = Progress.NORMAL;
 
   /**
@@ -236,6 +237,15 @@ public final class NodeState {
 
   public void setApplying(boolean applying) {
     this.applying = applying;
+  }
+
+  public void setFollowerBusy(boolean followerBusy) {
+    this.followerBusy = followerBusy;
+  }
+
+  /** Returns whether the follower works on the store, and does not wait for the commit log. */
+  boolean isFollowerBusy() {
+    return followerBusy;
   }
 
   public boolean isApplying() {

@@ -79,7 +79,7 @@ public final class ProgressMonitor implements Runnable, AutoCloseable {
     if (target != null && state.getAppliedCommit() >= target.commit()) {
       target = null;
     }
-    if (replicas.isEmpty() || !state.isReady() || (target == null && !state.isApplying())) {
+    if (replicas.isEmpty() || !state.isReady() || (target == null && !state.isFollowerBusy())) {
       target = null;
       return false;
     }

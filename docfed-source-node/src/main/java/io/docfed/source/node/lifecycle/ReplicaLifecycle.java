@@ -128,11 +128,16 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
       case ReplicaState.Ready _ when !state.isReady() && !state.isStopped() ->
           new ReplicaEvent.HeadOutdated(state.getCurrent().reason());
       case ReplicaState.CatchingUp _, ReplicaState.Ready _ -> {
-        storage.run(data -> data.store.checkConnection());
-        if (state.isReady()) {
-          knownSources.writeIfChanged();
+        state.setFollowerBusy(true);
+        try {
+          storage.run(data -> data.store.checkConnection());
+          if (state.isReady()) {
+            knownSources.writeIfChanged();
+          }
+          yield applier.applyNextPage();
+        } finally {
+          state.setFollowerBusy(false);
         }
-        yield applier.applyNextPage();
       }
       case ReplicaState.ReadOnly _ -> {
         partitionValidator.monitorReadOnlyRows(log, state, lifetime);
