@@ -47,7 +47,9 @@ public record Capabilities(
   private static Capabilities create(
       Collection<Field> fields, Set<FieldFilter.Operator> operators, boolean groups) {
     return new Capabilities(
-        fields.stream().collect(Collectors.toUnmodifiableMap(field -> field, _ -> operators)),
+        fields.stream()
+            .filter(field -> !field.type().isStructured())
+            .collect(Collectors.toUnmodifiableMap(field -> field, _ -> operators)),
         fields.stream()
             .filter(
                 field ->

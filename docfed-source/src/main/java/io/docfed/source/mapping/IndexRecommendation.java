@@ -71,11 +71,14 @@ public final class IndexRecommendation {
             .flatMap(view -> view.fields().stream())
             .filter(field -> !field.equals(Schema.VERSION_FIELD))
             .toList();
-    return !source
-        .capabilities()
-        .filters()
-        .entrySet()
-        .containsAll(Capabilities.createDefault(fields).filters().entrySet());
+    return !Capabilities.createDefault(fields).filters().entrySet().stream()
+        .allMatch(
+            entry ->
+                source
+                    .capabilities()
+                    .filters()
+                    .getOrDefault(entry.getKey(), Set.of())
+                    .containsAll(entry.getValue()));
   }
 
   private static boolean accepts(Source source, FieldMapping field, FieldFilter.Operator operator) {

@@ -182,6 +182,8 @@ final class SampleFederation implements AutoCloseable {
       source.putObject("store").put("type", "postgresql").set("options", options);
     }
     definition.withObject("/sources/created/store/options").put("create_tables", true);
+    definition.withObject("/sources/embedded").remove("capabilities");
+    definition.withObject("/sources/created").remove("capabilities");
     definition.withObject("/sources/live").put("mode", "live");
     definition.withObject("/sources/readonly").put("mode", "read_only");
     return definition;
