@@ -182,7 +182,7 @@ class HttpApiTest extends ClusterTestBase {
         .isEqualTo("S");
     assertThat(admin.get("/v1/cluster").getOk().findValuesAsText("state"))
         .containsExactly("ready", "ready", "ready", "ready");
-    assertThat(admin.readMetric("docfed_source_ready{node=\"north\",source=\"north\"}"))
+    assertThat(admin.readMetric("docfed_source_ready{node=\"north\",shard=\"0\",source=\"north\"}"))
         .isEqualTo(1);
     assertThat(new ApiClient(cluster.server, "").get("/health").getOk().path("status").asText())
         .isEqualTo("ready");
