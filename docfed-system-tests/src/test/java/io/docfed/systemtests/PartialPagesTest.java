@@ -63,7 +63,7 @@ class PartialPagesTest {
     return List.of(
         "SELECT carrier, count(*) AS n FROM orders GROUP BY carrier ORDER BY n DESC",
         "SELECT id FROM orders WHERE carrier < 3 UNION ALL SELECT id FROM orders WHERE carrier >= 3",
-        "SELECT * FROM (SELECT id, carrier FROM orders LIMIT 1000) t WHERE carrier > 0",
+        "SELECT * FROM (SELECT id, carrier FROM orders WHERE carrier > 0 LIMIT 1000) t ORDER BY carrier",
         "SELECT id FROM orders ORDER BY remark");
   }
 
