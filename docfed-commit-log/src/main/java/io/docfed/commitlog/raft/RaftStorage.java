@@ -173,8 +173,11 @@ final class RaftStorage extends DefaultJRaftServiceFactory {
     return storage;
   }
 
-  /** Closes the log of a node that did not start, because JRaft cannot stop such a node. */
-  void closeLog() {
+  /**
+   * Closes the log of a node that did not start, because JRaft cannot always stop such a node. If a
+   * JRaft thread is already closing the log, blocks until that thread has finished.
+   */
+  synchronized void closeLog() {
     if (isLogOpen) {
       requireNonNull(log).shutdown();
     }

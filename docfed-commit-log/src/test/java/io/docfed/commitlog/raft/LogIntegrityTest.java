@@ -2,6 +2,7 @@ package io.docfed.commitlog.raft;
 
 import static io.docfed.commitlog.TestAmendments.commitUpdate;
 import static io.docfed.commitlog.raft.TestLogCluster.waitUntil;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,9 +14,12 @@ import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.model.Deadline;
 import io.docfed.storage.FileDamage;
 import io.docfed.storage.RocksKeyValueStore;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -294,6 +298,8 @@ class LogIntegrityTest {
   @EnumSource(names = {"TRUNCATE", "FLIP_BIT"})
   void leaderWithDamagedSnapshotStopsAndTheEmptyMemberRecovers(FileDamage damage) throws Exception {
     compactAll();
+    // A snapshot that the last entries requested would replace the damaged one.
+    cluster.restartWithSnapshotsDisabled();
     int leader = cluster.waitForLeader();
     int follower = (leader + 1) % 3;
     cluster.stopNode(follower);
@@ -352,7 +358,9 @@ class LogIntegrityTest {
       FileUtils.copyDirectory(intact.toFile(), directory.toFile());
       damage.applyTo(directory.resolve(file));
       for (int startCount = 0; startCount < 2; startCount++) {
-        if (runUntilCurrent(2, number)) {
+        boolean isCurrent = runUntilCurrent(2, number);
+        assertThat(listOpenFiles(directory)).as("open after damage to %s", file).isEmpty();
+        if (isCurrent) {
           assertThat(readArchivedIds(directory))
               .as("%s", file)
               .containsExactly("first", "second", "third");
@@ -374,6 +382,20 @@ class LogIntegrityTest {
     waitUntil(() -> node.getFailure().isDone() || node.getStatus().commitNumber() == number);
     node.close();
     return !node.getFailure().isDone();
+  }
+
+  /** Returns this process's open files under directory, or none on a system without /proc. */
+  private static List<Path> listOpenFiles(Path directory) throws IOException {
+    Path realDirectory = directory.toRealPath();
+    List<Path> files = new ArrayList<>();
+    for (File descriptor : requireNonNullElse(new File("/proc/self/fd").listFiles(), new File[0])) {
+      try {
+        files.add(Files.readSymbolicLink(descriptor.toPath()));
+      } catch (NoSuchFileException _) {
+        // The descriptor was closed after the listing.
+      }
+    }
+    return files.stream().filter(file -> file.startsWith(realDirectory)).toList();
   }
 
   private static List<String> readArchivedIds(Path directory) throws IOException {

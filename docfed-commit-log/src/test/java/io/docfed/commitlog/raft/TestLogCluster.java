@@ -36,7 +36,7 @@ final class TestLogCluster implements AutoCloseable {
 
   final Topology topology;
   private final Path root;
-  private final long snapshotIntervalBytes;
+  private long snapshotIntervalBytes;
   private final CommitLogNode[] nodes = new CommitLogNode[MEMBER_CAPACITY];
   private final Topology allNodes = createTopology(MEMBER_CAPACITY);
   private final Transport transport = new Transport(CREDENTIALS, 1);
@@ -126,6 +126,13 @@ final class TestLogCluster implements AutoCloseable {
       startNode(i);
     }
     waitUntil(() -> Arrays.stream(nodes).limit(MEMBER_COUNT).allMatch(CommitLogNode::isReady));
+  }
+
+  /** Restarts the members, which then neither save a snapshot nor have one in progress. */
+  void restartWithSnapshotsDisabled() throws IOException {
+    stopAll();
+    snapshotIntervalBytes = Long.MAX_VALUE;
+    startAll();
   }
 
   void stopNode(int index) {
