@@ -367,3 +367,23 @@ The trial runs had 327,894 operations and 242 faults on one machine (seeds 9101 
 - A database's failover, adding a source or a range, text ids and HTTP sources under faults, and a write that fails in the commit log.
 - Left to their own tests: cancellation and disconnects, hidden fields, OpenID Connect, shared ids, adoption, an owner's DDL and triggers, data of release 0.1.0, CSV input, time zones, the size limits, pushdown, the console and the shell.
 - The daily verification of files, response times as a channel around a row filter, a view's response to exhausted memory, and all figures for speed and scale.
+
+## Live sources and definition changes, at bcdf811c
+
+Two testers who had written none of the code read it for ways to break a promise, and tried those on separate processes with their own checkers.
+
+| Area | What held | What broke |
+|---|---|---|
+| Live sources | 298,874 owners' commits under 33 faults and operations; 9,284 answers, none torn, stale or wrong | Two losses, a wrong answer, a stale answer, a leak and a crash loop, all fixed and retried by the tester |
+| `cluster apply` | 154 random changes under 55 faults; 41,774 amendments and 33,131 answers, none wrong | Two wrong answers, a leak, a corrupted export and six outages. The tester did not retry the fixes |
+
+Random faults found none of the losses or wrong answers. Each needed a particular sequence that reading suggested, such as DDL that is undone between two checks, or a field that is dropped and added again while a node is down.
+
+Not fixed, and not among the known issues:
+
+- An import accepts the id of a live row that is invalid.
+- A managed document whose id a live partition has also inserted cannot be dropped until that owner removes its row.
+- `cluster apply` with another database URL leaves the old replication slot.
+- During an apply on four overloaded cores, p99 rose from 60 ms to 3 s, without a miss.
+
+Not tried: network partitions of live sources, a failover with the old primary still running, PostgreSQL releases other than 15, and concurrent applies.

@@ -113,6 +113,7 @@ class ImportHistoryTest {
         FILTERS.keySet().forEach(filter -> recordSearch(client, filter).requireSuccess());
       }
       checkHistory(readSourceRows(clients.getFirst()));
+      // A node deletes the slices that it has handed over. Coverage is complete, so none is lost.
       assertThat(listSlices(cluster)).as("no slice was built again").isSubsetOf(slices);
     }
   }

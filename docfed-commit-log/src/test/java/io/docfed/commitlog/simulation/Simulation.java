@@ -21,7 +21,7 @@ final class Simulation {
   static final int LOG_CLOCK_SPEED = 40;
 
   private static final List<String> NODE_NAMES = List.of("a", "b", "c", "d", "e", "f", "g");
-  private static final int FAULT_COUNT = 40;
+  private static final int FAULT_COUNT = 49;
   private static final int RECOVERY_MILLIS = 10_000;
 
   /** A protection that is omitted, to show that the simulation detects the defect. */
@@ -132,7 +132,7 @@ final class Simulation {
   private void injectFault() {
     SimulatedMember member = environment.pick(listCurrentMembers());
     oldDisks.get(member).add(member.disk.copy());
-    switch (environment.random.nextInt(20)) {
+    switch (environment.random.nextInt(17)) {
       case 0 -> member.isRunning = false;
       case 1 -> members.forEach(SimulatedMember::start);
       case 2, 3 -> replaceDisk(member);

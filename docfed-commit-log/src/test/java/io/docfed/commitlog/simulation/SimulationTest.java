@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulationTest {
   /** A longer search: {@code -Ddocfed.simulation.seeds=100000}. */
-  private static final int SEED_COUNT = Integer.getInteger("docfed.simulation.seeds", 200);
+  private static final int SEED_COUNT = Integer.getInteger("docfed.simulation.seeds", 400);
 
   @Test
   void invariantsHoldAndTheClusterRecoversUnderEverySeed() {

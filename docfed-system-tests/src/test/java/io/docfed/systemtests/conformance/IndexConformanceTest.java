@@ -158,9 +158,10 @@ class IndexConformanceTest {
     systems.getFederation().stopSource("tariff");
     try {
       int completeCount = 0;
-      for (long seed = FIRST_SEED; seed < FIRST_SEED + STATEMENT_COUNT / 4; seed++) {
+      for (int index = 0; index < STATEMENT_COUNT / 2; index++) {
+        long seed = FIRST_SEED + index / 2;
         GeneratedStatement statement =
-            seed % 2 == 0 ? SEARCHES.generate(seed) : GroupingGenerator.generate(seed);
+            index % 2 == 0 ? SEARCHES.generate(seed) : GroupingGenerator.generate(seed);
         Session session = createSession(seed);
         ApiResponse answer =
             systems

@@ -50,7 +50,7 @@ final class PlacementRun {
         Stream.of(EAST, WEST, NORTH, JOINED).map(PlacementRun::createMachine).toList());
   }
 
-  /** Takes the output directory, and whether to restart all nodes at the end. */
+  /** Takes the output directory. */
   public static void main(String[] arguments) throws Exception {
     PlacementRun run = new PlacementRun(Path.of(arguments[0]));
     run.startCluster();
@@ -68,9 +68,7 @@ final class PlacementRun {
           return run;
         });
     run.checkOutdatedFilesUndoNothing();
-    if (Boolean.parseBoolean(arguments[1])) {
-      run.restartAllNodes();
-    }
+    run.restartAllNodes();
     System.exit(0);
   }
 
@@ -174,6 +172,7 @@ final class PlacementRun {
     Polling.waitUntil(
         "the old replicas are deleted",
         () -> MoreFiles.listFiles(getDirectory(NORTH).resolve("nodes")).isEmpty());
+    Polling.waitUntil("no node is retired", () -> fetchHosts().get("retired").isEmpty());
   }
 
   private void drainMachine() throws IOException, InterruptedException {

@@ -8,15 +8,11 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code -Dplacement.upgrade=true} also restarts every node in turn, which takes a minute more. */
 @EnabledOnOs(value = OS.LINUX, disabledReason = "the machines are network namespaces")
 class PlacementTest {
   @Test
   void joinLossOfASiteAndDrainFailNoRequest(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    VirtualNetwork.runIsolated(
-            PlacementRun.class,
-            List.of(directory.toString(), System.getProperty("placement.upgrade", "false")))
-        .requireSuccess();
+    VirtualNetwork.runIsolated(PlacementRun.class, List.of(directory.toString())).requireSuccess();
   }
 }
