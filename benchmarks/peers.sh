@@ -69,18 +69,6 @@ export_java_home
 source "$root/benchmarks/peers/servers.sh"
 trap stop_servers EXIT
 
-run_peer_driver() {
-  taskset -c "$cores" "$JAVA_HOME/bin/java" -XX:+UseParallelGC \
-    -cp "$root/benchmarks/peers/target/classes:$root/benchmarks/peers/target/lib/*" io.docfed.peers.PeerBenchmark "$@" \
-    --dossiers "$dossier_count" --seed "$seed" --postgresql-port "$postgresql_port" --trino-port "$trino_port" \
-    --opensearch-port "$opensearch_port"
-}
-
-build_peer_driver() {
-  [[ -n ${is_built:-} ]] || (cd "$root" && mvn --batch-mode --quiet -DskipLint -Dmaven.test.skip -pl benchmarks/peers -am package)
-  is_built=true
-}
-
 prepare_opensearch() {
   build_peer_driver
   install_conda_package opensearch opensearch=3.5
@@ -90,19 +78,6 @@ prepare_opensearch() {
     run_peer_driver opensearch_load
     stop_servers
     touch "$index_directory/.loaded"
-  fi
-}
-
-prepare_peers() {
-  build_peer_driver
-  install_conda_package postgresql postgresql=18
-  if [[ ! -e $database_directory/.loaded ]]; then
-    rm -rf "$database_directory"-*
-    initialize_postgresql
-    start_postgresql
-    run_peer_driver load
-    stop_servers
-    touch "$database_directory/.loaded"
   fi
 }
 

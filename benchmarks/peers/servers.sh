@@ -1,5 +1,6 @@
 # shellcheck shell=bash disable=SC2154,SC2034
-# Sourced by peers.sh, which sets root, work_directory, database_directory, index_directory, cores, port and memory_gb.
+# Sourced by peers.sh and live.sh, which set root, work_directory, database_directory, index_directory, cores, port,
+# memory_gb, dossier_count and seed.
 # Installs, starts and stops the measured servers. All of them listen on 127.0.0.1 only.
 
 config_directory=$root/benchmarks/peers/config
@@ -63,11 +64,38 @@ CREATE ROLE trino LOGIN PASSWORD '$PGPASSWORD' IN ROLE pg_read_all_data
 SQL
 }
 
+# The arguments are further options of the server.
+# shellcheck disable=SC2120
 start_postgresql() {
   set_postgresql_password
   run_postgresql_tool pg_ctl start --wait -D "$database_directory" --log "$database_directory/server.log" \
-    --options "-c port=$postgresql_port -c shared_buffers=${memory_gb}GB"
+    --options "-c port=$postgresql_port -c shared_buffers=${memory_gb}GB $*"
   postgresql_pid=$(head -1 "$database_directory/postmaster.pid")
+}
+
+run_peer_driver() {
+  taskset -c "$cores" "$JAVA_HOME/bin/java" -XX:+UseParallelGC \
+    -cp "$root/benchmarks/peers/target/classes:$root/benchmarks/peers/target/lib/*" io.docfed.peers.PeerBenchmark "$@" \
+    --dossiers "$dossier_count" --seed "$seed" --postgresql-port "$postgresql_port" --trino-port "$trino_port" \
+    --opensearch-port "$opensearch_port"
+}
+
+build_peer_driver() {
+  [[ -n ${is_built:-} ]] || (cd "$root" && mvn --batch-mode --quiet -DskipLint -Dmaven.test.skip -pl benchmarks/peers -am package)
+  is_built=true
+}
+
+prepare_peers() {
+  build_peer_driver
+  install_conda_package postgresql postgresql=18
+  if [[ ! -e $database_directory/.loaded ]]; then
+    rm -rf "$database_directory"-*
+    initialize_postgresql
+    start_postgresql
+    run_peer_driver load
+    stop_servers
+    touch "$database_directory/.loaded"
+  fi
 }
 
 # Trino opens a connection for each split, so it reaches PostgreSQL through a pool.
@@ -160,7 +188,7 @@ run_docfed() {
 start_docfed() {
   docfed_directory=$2
   is_docfed_started=true
-  run_docfed cluster up --config "$1" --port "$docfed_port" >&2
+  run_docfed cluster up --config "$1" --port "$docfed_port" "${@:3}" >&2
 }
 
 stop_servers() {

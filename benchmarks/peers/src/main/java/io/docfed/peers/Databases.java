@@ -5,6 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.docfed.benchmark.customs.CodeLists;
 import io.docfed.benchmark.customs.CustomsStores;
+import com.google.common.collect.Maps;
+import io.docfed.benchmark.owner.OwnerDatabases;
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -50,14 +53,31 @@ record Databases(int port) {
   }
 
   /** Returns docfed's store on a source's database. */
-  CustomsStores.Assignment assignStore(String source) {
-    String url =
-        "jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&gssEncMode=disable"
-            .formatted(port, source.replace("-", ""));
+  CustomsStores.Assignment assignStore(String source, boolean isLive) {
     return new CustomsStores.Assignment(
         "postgresql",
         Map.of(
-            "url", url, "user", "postgres", "password_env", PASSWORD_VARIABLE, "time_zone", "UTC"));
+            "url", formatUrl(source), "user", "postgres", "password_env", PASSWORD_VARIABLE, "time_zone", "UTC"), isLive);
+  }
+
+  private String formatUrl(String source) {
+    return "jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&gssEncMode=disable"
+        .formatted(port, source.replace("-", ""));
+  }
+
+  /** Returns the databases of the sources whose names in the federation file are selected. */
+  OwnerDatabases listOwners(Predicate<String> isSelected) {
+    return new OwnerDatabases(
+        Maps.toMap(
+            Stream.concat(
+                    COLLECTION_SOURCES.values().stream(),
+                    CodeLists.PORTS.stream().map(OwnerDatabases::formatPortSource))
+                .filter(isSelected)
+                .toList(),
+            source ->
+                () ->
+                    DriverManager.getConnection(
+                        formatUrl(source), "postgres", System.getenv(PASSWORD_VARIABLE))));
   }
 
   /**

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -50,6 +51,8 @@ public final class PeerBenchmark implements Callable<Integer> {
     TRINO,
     OPENSEARCH_LOAD,
     OPENSEARCH,
+    /** Commits the owners' transactions at the first --rate, or in a closed loop. */
+    OWNERS,
     /** Counts the torn reads of a docfed cluster; {@code docfed bench} measures its speed. */
     DOCFED
   }
@@ -70,6 +73,19 @@ public final class PeerBenchmark implements Callable<Integer> {
       names = "--read-only",
       description = "The action FEDERATION attaches the databases read-only.")
   private boolean isReadOnly;
+
+  @Option(names = "--live", description = "The action FEDERATION attaches them as live sources.")
+  private boolean isLive;
+
+  @Option(
+      names = "--only-source",
+      description = "The actions FEDERATION and OWNERS use only this source's database.")
+  private @Nullable String onlySourceName;
+
+  @Option(
+      names = "--beside-owners",
+      description = "Compare no value that owners change, and count no torn reads.")
+  private boolean isBesideOwners;
 
   @Option(
       names = "--no-views",
@@ -158,8 +174,14 @@ public final class PeerBenchmark implements Callable<Integer> {
     }
     if (action == Action.FEDERATION) {
       String federation = new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
-      String assigned = CustomsStores.assignStores(federation, databases::assignStore);
+      String assigned = 
+          CustomsStores.assignStores(
+              federation, name -> isSelected(name) ? databases.assignStore(name, isLive) : null);
       System.out.print(Databases.editFederation(assigned, isReadOnly, hasNoViews));
+      return 0;
+    }
+    if (action == Action.OWNERS) {
+      runOwners(databases, data);
       return 0;
     }
     if (action == Action.DOCFED) {
@@ -181,7 +203,7 @@ public final class PeerBenchmark implements Callable<Integer> {
     try {
       openClients(databases, data, Collections.max(clientCounts));
       BenchmarkReport report = measurePeer(data, null);
-      if (!isAdopted) {
+      if (!isAdopted && !isBesideOwners) {
         try (PeerTarget target =
             new PeerTarget(databases, clients.getFirst(), action == Action.CENTRAL)) {
           printTornReads(target, data);
@@ -192,6 +214,22 @@ public final class PeerBenchmark implements Callable<Integer> {
       for (PeerSession session : sessions) {
         session.close();
       }
+    }
+  }
+
+  private boolean isSelected(String sourceName) {
+    return onlySourceName == null || onlySourceName.equals(sourceName);
+  }
+
+  private void runOwners(Databases databases, CustomsGenerator data)
+      throws SQLException, InterruptedException, ExecutionException {
+    double rate = rates.isEmpty() ? 0 : rates.getFirst();
+    try (OwnerDriver driver = new OwnerDriver(databases.listOwners(this::isSelected), data)) {
+      var _ = driver.runTraffic(clientCounts.getFirst(), rate, Duration.ofSeconds(warmUpSeconds));
+      System.out.printf(
+          Locale.ROOT,
+          "owners: %.0f commits/s%n",
+          driver.runTraffic(clientCounts.getFirst(), rate, Duration.ofSeconds(durationSeconds)));
     }
   }
 
@@ -243,7 +281,8 @@ public final class PeerBenchmark implements Callable<Integer> {
             data,
             new CpuMeter(pidsByRole, pids.keySet()),
             requireNonNullElse(trafficSeed, seed),
-            amendments);
+            amendments,
+            isBesideOwners);
     Duration duration = Duration.ofSeconds(durationSeconds);
     System.out.println(
         "warm-up: "

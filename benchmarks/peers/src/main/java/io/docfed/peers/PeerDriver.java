@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.benchmark.check.ReferenceEvaluator;
 import io.docfed.benchmark.check.SampleVerifier;
 import io.docfed.benchmark.customs.CustomsGenerator;
+import io.docfed.benchmark.owner.OwnerValues;
 import io.docfed.benchmark.report.Completion;
 import io.docfed.benchmark.report.CpuMeter;
 import io.docfed.benchmark.report.Outcome;
@@ -72,9 +73,11 @@ final class PeerDriver {
   private final CpuMeter cpuMeter;
   private final SplittableRandom random;
   private final @Nullable Amendments amendments;
+  private final boolean isBesideOwners;
 
   PeerDriver(
-      CustomsGenerator data, CpuMeter cpuMeter, long trafficSeed, @Nullable Amendments amendments) {
+      CustomsGenerator data, CpuMeter cpuMeter, long trafficSeed, @Nullable Amendments amendments, boolean isBesideOwners) {
+    this.isBesideOwners = isBesideOwners;
     this.data = data;
     this.cpuMeter = cpuMeter;
     this.amendments = amendments;
@@ -109,7 +112,7 @@ final class PeerDriver {
       sampleFinalState(clients.getFirst(), samples);
     }
     return recorder.buildReport(
-        rate, samples.verifySamples(reference, Duration.ofMinutes(1), PeerDriver::normalizeRows));
+        rate, samples.verifySamples(reference, Duration.ofMinutes(1), rows -> normalizeRows(isBesideOwners ? OwnerValues.removeFromRows(data, rows) : rows)));
   }
 
   private void runClient(

@@ -70,6 +70,16 @@ final class PeerLoader {
                 Table.DOSSIERS.listIndexStatements().stream(),
                 MaterializedColumns.INDEX_STATEMENTS.stream())
             .map(sql -> createTask(Databases.CENTRAL, List.of(sql))));
+    runStep(
+        "replica identities",
+        Databases.SOURCE_NAMES.stream()
+            .map(
+                database ->
+                    createTask(
+                        database,
+                        Databases.listTables(database).stream()
+                            .map("ALTER TABLE %1$s ALTER dossier_id SET NOT NULL, REPLICA IDENTITY USING INDEX %1$s_key"::formatted)
+                            .toList())));
     // Alone in each database: a concurrent transaction would keep VACUUM from marking pages
     // all-visible.
     runStep(

@@ -97,12 +97,11 @@ enum Table {
     return IntStream.range(0, indexes.size())
         .mapToObj(
             index ->
-                "CREATE "
-                    + (index == 0 ? "UNIQUE " : "")
-                    + "INDEX ON "
-                    + this
-                    + " "
-                    + indexes.get(index))
+                "CREATE %s ON %s %s"
+                    .formatted(
+                        index == 0 ? "UNIQUE INDEX " + this + "_key" : "INDEX",
+                        this,
+                        indexes.get(index)))
         .toList();
   }
 

@@ -1,0 +1,152 @@
+#!/usr/bin/env bash
+# Measures live sources, and their alternatives, while the owners write to 33 databases. See docs/benchmark.md.
+set -euo pipefail
+
+print_usage() {
+  cat <<USAGE
+Usage: benchmarks/live.sh [OPTION VALUE]... [STEP]... [-- OPTIONS]...
+
+Steps, run in the order given (default: live read-only fdw owner-cost). Each has its own copy of the databases:
+  prepare     only install PostgreSQL and load the databases; the other steps do so when needed
+  live        the first load of all 33 sources, and then the main job beside the owners' traffic
+  read-only   the highest search rate of read-only sources beside that traffic
+  fdw         that of postgres_fdw
+  owner-cost  the tariff office's highest commit rate on $owner_core_count cores of its own, three times with and without capture
+
+  --dossiers N    $dossier_count
+  --seed S        $seed
+  --cores LIST    $cores; for the servers and their clients, as for taskset
+  --owner-rate R  $owner_rate; the owners' transactions a second
+  --duration S    $duration; seconds of each run
+  --memory GB     $memory_gb; PostgreSQL's shared buffers
+  --port P        $port; uses ports up to P+510
+  --work-dir DIR  $work_directory; as for benchmarks/peers.sh
+
+Each -- starts a run of docfed bench with those OPTIONS in the step live. The default is one run at 1,500 searches a second.
+USAGE
+}
+
+root=$(dirname "$(dirname "$(readlink -f "$0")")")
+dossier_count=3000000 seed=1 owner_rate=5000 duration=30 memory_gb=24 port=21400 owner_core_count=2
+cores=$(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status)
+work_directory=${TMPDIR:-/tmp}/docfed-peers
+steps=() bench_options=()
+while (($#)); do
+  case $1 in
+    --dossiers) dossier_count=$2 && shift ;;
+    --seed) seed=$2 && shift ;;
+    --cores) cores=$2 && shift ;;
+    --owner-rate) owner_rate=$2 && shift ;;
+    --duration) duration=$2 && shift ;;
+    --memory) memory_gb=$2 && shift ;;
+    --port) port=$2 && shift ;;
+    --work-dir) work_directory=$(readlink -m "$2") && shift ;;
+    prepare | live | read-only | fdw | owner-cost) steps+=("$1") ;;
+    --help) print_usage && exit ;;
+    --) bench_options=("${@:2}") && break ;;
+    *) echo "Unknown argument: $1" >&2 && print_usage >&2 && exit 2 ;;
+  esac
+  shift
+done
+((${#steps[@]})) || steps=(live read-only fdw owner-cost)
+
+core_count=$(taskset -c "$cores" nproc)
+loaded_directory=$work_directory/databases-$((dossier_count))-$((seed))
+database_directory=$loaded_directory
+scratch_directory=$work_directory/live-$((dossier_count))-$((seed))
+result_directory=$work_directory/results-$((dossier_count))-$((seed))
+mkdir -p "$result_directory"
+# shellcheck source=distribution/bin/java-home.sh
+source "$root/distribution/bin/java-home.sh"
+export_java_home
+# shellcheck source=benchmarks/peers/servers.sh
+source "$root/benchmarks/peers/servers.sh"
+trap stop_servers EXIT
+
+# Unlike the peers' server, this one keeps its commits, as an owner's does.
+copy_databases() {
+  rm -rf "$scratch_directory"
+  mkdir -p "$scratch_directory"
+  database_directory=$scratch_directory/databases
+  cp -a "$loaded_directory" "$database_directory"
+  cat "$config_directory/owners.conf" >>"$database_directory/postgresql.conf"
+  sync --file-system "$database_directory"
+}
+
+start_federation() {
+  run_peer_driver federation "$@" <"$root/examples/customs/federation.yaml" >"$scratch_directory/federation.yaml"
+  rm -rf "$scratch_directory/cluster"
+  start_docfed "$scratch_directory/federation.yaml" "$scratch_directory/cluster" --no-warm-up
+}
+
+run_bench() {
+  run_docfed bench --dossiers "$dossier_count" --seed "$seed" --duration "$duration" --process "postgresql=$postgresql_pid" "$@"
+}
+
+measure_live() {
+  local start_millis=$((${EPOCHREALTIME/[.,]/} / 1000)) argument options=()
+  start_federation --live
+  local millis=$((${EPOCHREALTIME/[.,]/} / 1000 - start_millis))
+  echo "start and first load: $millis ms, $((dossier_count * 1000 / millis)) dossiers/s"
+  run_docfed cluster warm-up >&2
+  for argument in "${bench_options[@]}" --; do
+    if [[ $argument == -- ]]; then
+      run_bench --owner-rate "$owner_rate" --label "docfed, live" "${options[@]}"
+      options=()
+    else
+      options+=("$argument")
+    fi
+  done
+}
+
+# The owners run for as long as the command has been given.
+run_beside_owners() {
+  local seconds=$1
+  run_peer_driver owners --clients 64 --rate "$owner_rate" --warm-up 0 --duration "$seconds" &
+  local owners_pid=$!
+  "${@:2}"
+  wait "$owners_pid"
+}
+
+# The server gets the first cores, and docfed and the owners' clients get the others.
+measure_owner_cost() {
+  local all_cores=$cores core_list
+  mapfile -t core_list < <(for range in ${all_cores//,/ }; do seq "${range%-*}" "${range#*-}"; done)
+  server_prefix[2]=$(IFS=, && echo "${core_list[*]:0:owner_core_count}")
+  cores=$(IFS=, && echo "${core_list[*]:owner_core_count}")
+  for mode in {1..3}{replica,logical}; do
+    start_postgresql -c "wal_level=${mode:1}"
+    [[ ${mode:1} == replica ]] || start_federation --live --no-views --only-source tariff
+    echo -n "wal_level ${mode:1}, "
+    run_peer_driver owners --only-source tariff --clients 32 --warm-up "$((duration / 3))" --duration "$duration"
+    if [[ ${mode:1} == logical ]]; then
+      run_docfed cluster status | grep streaming
+      run_docfed cluster down >&2
+      "$root/docfed" source release tariff --config "$scratch_directory/federation.yaml" >&2
+    fi
+    stop_servers
+  done
+  cores=$all_cores server_prefix[2]=$all_cores
+}
+
+prepare_peers
+for step in "${steps[@]}"; do
+  [[ $step != prepare ]] || continue
+  copy_databases
+  [[ $step == owner-cost ]] || start_postgresql
+  case $step in
+    live) measure_live ;;
+    read-only)
+      start_federation --read-only --no-views
+      run_beside_owners "$((6 * duration))" run_bench --no-views --amendment-rate 0 --huge-rate 0 --samples 0 \
+        --rate "$((10 * core_count)),$((20 * core_count))" --rate-step 1.4 --max-trials 3 --max-p99 700 \
+        --max-class-p99 10000 --warm-up "$duration" --label "docfed, read-only"
+      ;;
+    fdw)
+      run_beside_owners "$((3 * duration + 10))" run_peer_driver fdw --beside-owners --clients "$core_count,$((2 * core_count))" \
+        --warm-up "$duration" --duration "$duration" --process "postgresql=$postgresql_pid" --json "$result_directory/live-fdw.report"
+      ;;
+    owner-cost) measure_owner_cost ;;
+  esac > >(tee "$result_directory/live-$step.log")
+  stop_servers
+done
