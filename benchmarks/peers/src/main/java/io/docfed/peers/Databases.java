@@ -3,11 +3,10 @@ package io.docfed.peers;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.collect.Maps;
 import io.docfed.benchmark.customs.CodeLists;
 import io.docfed.benchmark.customs.CustomsStores;
-import com.google.common.collect.Maps;
 import io.docfed.benchmark.owner.OwnerDatabases;
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -16,6 +15,7 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -57,7 +57,15 @@ record Databases(int port) {
     return new CustomsStores.Assignment(
         "postgresql",
         Map.of(
-            "url", formatUrl(source), "user", "postgres", "password_env", PASSWORD_VARIABLE, "time_zone", "UTC"), isLive);
+            "url",
+            formatUrl(source),
+            "user",
+            "postgres",
+            "password_env",
+            PASSWORD_VARIABLE,
+            "time_zone",
+            "UTC"),
+        isLive);
   }
 
   private String formatUrl(String source) {

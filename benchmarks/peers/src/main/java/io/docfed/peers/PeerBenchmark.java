@@ -174,7 +174,7 @@ public final class PeerBenchmark implements Callable<Integer> {
     }
     if (action == Action.FEDERATION) {
       String federation = new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
-      String assigned = 
+      String assigned =
           CustomsStores.assignStores(
               federation, name -> isSelected(name) ? databases.assignStore(name, isLive) : null);
       System.out.print(Databases.editFederation(assigned, isReadOnly, hasNoViews));

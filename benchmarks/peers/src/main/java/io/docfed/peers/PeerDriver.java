@@ -76,7 +76,11 @@ final class PeerDriver {
   private final boolean isBesideOwners;
 
   PeerDriver(
-      CustomsGenerator data, CpuMeter cpuMeter, long trafficSeed, @Nullable Amendments amendments, boolean isBesideOwners) {
+      CustomsGenerator data,
+      CpuMeter cpuMeter,
+      long trafficSeed,
+      @Nullable Amendments amendments,
+      boolean isBesideOwners) {
     this.isBesideOwners = isBesideOwners;
     this.data = data;
     this.cpuMeter = cpuMeter;
@@ -112,7 +116,11 @@ final class PeerDriver {
       sampleFinalState(clients.getFirst(), samples);
     }
     return recorder.buildReport(
-        rate, samples.verifySamples(reference, Duration.ofMinutes(1), rows -> normalizeRows(isBesideOwners ? OwnerValues.removeFromRows(data, rows) : rows)));
+        rate,
+        samples.verifySamples(
+            reference,
+            Duration.ofMinutes(1),
+            rows -> normalizeRows(isBesideOwners ? OwnerValues.removeFromRows(data, rows) : rows)));
   }
 
   private void runClient(

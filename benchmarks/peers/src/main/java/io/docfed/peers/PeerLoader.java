@@ -78,7 +78,9 @@ final class PeerLoader {
                     createTask(
                         database,
                         Databases.listTables(database).stream()
-                            .map("ALTER TABLE %1$s ALTER dossier_id SET NOT NULL, REPLICA IDENTITY USING INDEX %1$s_key"::formatted)
+                            .map(
+                                "ALTER TABLE %1$s ALTER dossier_id SET NOT NULL, REPLICA IDENTITY USING INDEX %1$s_key"
+                                    ::formatted)
                             .toList())));
     // Alone in each database: a concurrent transaction would keep VACUUM from marking pages
     // all-visible.
