@@ -213,6 +213,10 @@ final class CaptureSession implements AutoCloseable {
         batch.deleteRow(delete.key());
         attempts.recordEvent(delete.key(), true);
       }
+      case ChangeEvent.DeleteItems delete -> {
+        batch.deleteItems(delete.id(), delete.fragmentIndex());
+        attempts.recordRead(IdList.of(delete.id()));
+      }
       case ChangeEvent.Truncate truncate -> {
         batch.truncateFragment(truncate.fragmentIndex());
         attempts.recordTruncation();

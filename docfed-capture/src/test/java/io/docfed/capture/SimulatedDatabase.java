@@ -153,6 +153,10 @@ final class SimulatedDatabase implements OwnerDatabase {
           || rows.containsKey(RowKey.ofHeader(key.id()))) {
         upsertRow(key, drawRow(key), Set.of(), events);
       }
+    } else if (choice < 20 && !key.isHeader()) {
+      rows.keySet()
+          .removeIf(other -> other.fragmentIndex() == fragmentIndex && other.id().equals(key.id()));
+      events.add(new ChangeEvent.DeleteItems(key.id(), fragmentIndex));
     } else if (choice < 80) {
       List<RowKey> deletedKeys =
           choice < 70 && key.isHeader()

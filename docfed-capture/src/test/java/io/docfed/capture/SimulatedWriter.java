@@ -49,6 +49,8 @@ final class SimulatedWriter implements OwnerWriter {
                 switch (event) {
                   case ChangeEvent.Upsert upsert -> upsert.key().equals(key);
                   case ChangeEvent.Delete delete -> delete.key().equals(key);
+                  case ChangeEvent.DeleteItems delete ->
+                      delete.fragmentIndex() == key.fragmentIndex() && delete.id().equals(key.id());
                   case ChangeEvent.Truncate truncate ->
                       truncate.fragmentIndex() == key.fragmentIndex();
                   default -> false;

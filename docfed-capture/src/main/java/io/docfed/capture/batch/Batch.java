@@ -123,6 +123,21 @@ public final class Batch implements AutoCloseable {
     changedRows.put(key, RowState.DELETED);
   }
 
+  /**
+   * Hides the earlier and the scanned items, and adds a {@link #isRangeTombstone range tombstone}.
+   */
+  public void deleteItems(DocumentId id, int fragmentIndex) {
+    changedRows.put(RowKey.of(id, fragmentIndex, null), RowState.DELETED);
+  }
+
+  /**
+   * Returns whether the key says that its document has no items in the collection besides those
+   * that follow it in {@link #listRows}.
+   */
+  public static boolean isRangeTombstone(RowKey key) {
+    return key.itemKey() == null && key.isValid() && !key.isHeader();
+  }
+
   public void truncateFragment(int fragmentIndex) {
     truncatedFragments.add(fragmentIndex);
     scannedParts.forEach(part -> part.removeFragment(fragmentIndex));

@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,9 @@ final class SortedRows implements AutoCloseable {
     if (newest.isEmpty() && extendsLastRun(key)) {
       appendEntry(key, state);
       return;
+    }
+    if (Batch.isRangeTombstone(key)) {
+      newest.subMap(key, new RowKey(key.id(), key.fragmentIndex() + 1, null, null)).clear();
     }
     newest.merge(key, state, (earlier, later) -> later.mergeOver(earlier));
     heapBytes +=
@@ -180,9 +184,10 @@ final class SortedRows implements AutoCloseable {
     }
     PeekingIterator<RankedEntry> entries =
         Iterators.peekingIterator(
-            Iterators.mergeSorted(
-                ranked,
-                Comparator.comparing(RankedEntry::key).thenComparingInt(RankedEntry::rank)));
+            removeDeletedItems(
+                Iterators.mergeSorted(
+                    ranked,
+                    Comparator.comparing(RankedEntry::key).thenComparingInt(RankedEntry::rank))));
     return new AbstractIterator<>() {
       @Override
       protected Map.@Nullable Entry<RowKey, RowState> computeNext() {
@@ -195,6 +200,30 @@ final class SortedRows implements AutoCloseable {
           state = entries.next().state().mergeOver(state);
         }
         return Map.entry(first.key(), state);
+      }
+    };
+  }
+
+  /** Removes the items that a range tombstone of a later layer covers. */
+  private static Iterator<RankedEntry> removeDeletedItems(Iterator<RankedEntry> entries) {
+    return new AbstractIterator<>() {
+      private @Nullable RankedEntry tombstone;
+
+      @Override
+      protected @Nullable RankedEntry computeNext() {
+        while (entries.hasNext()) {
+          RankedEntry entry = entries.next();
+          if (Batch.isRangeTombstone(entry.key())) {
+            tombstone = entry;
+          }
+          if (tombstone == null
+              || tombstone.rank() <= entry.rank()
+              || tombstone.key().fragmentIndex() != entry.key().fragmentIndex()
+              || !Objects.equals(tombstone.key().id(), entry.key().id())) {
+            return entry;
+          }
+        }
+        return endOfData();
       }
     };
   }

@@ -238,8 +238,19 @@ public final class BatchComparison {
     return isNew ? checksNewIds && sharedIds.get().contains(id) : knownSharedIds.contains(id);
   }
 
+  /** Skips a range tombstone, and returns whether the document has no items besides the batch's. */
+  private boolean beginItems(DocumentId id, FragmentView view) {
+    int fragmentIndex = view.fragment().index();
+    if (!hasRow(id, view) || !Batch.isRangeTombstone(rows.peek().getKey())) {
+      return batch.replacesFragment(fragmentIndex);
+    }
+    rows.next();
+    invalidRows.removeRows(key -> key.fragmentIndex() == fragmentIndex && id.equals(key.id()));
+    return true;
+  }
+
   private void compareItems(DocumentId id, FragmentView view, RowCursor cursor) {
-    boolean isReplaced = batch.replacesFragment(view.fragment().index());
+    boolean isReplaced = beginItems(id, view);
     while (hasRow(id, view)) {
       RowKey key = rows.peek().getKey();
       Object itemKey = key.itemKey();
@@ -268,7 +279,7 @@ public final class BatchComparison {
   /** Removes the items of a document without a header, and notes whether the database keeps any. */
   private void hideItems(DocumentId id, FragmentView view, RowCursor cursor) {
     int fragmentIndex = view.fragment().index();
-    boolean isReplaced = batch.replacesFragment(fragmentIndex);
+    boolean isReplaced = beginItems(id, view);
     long storedItemCount = 0;
     long deletedItemCount = 0;
     boolean hasItems = false;

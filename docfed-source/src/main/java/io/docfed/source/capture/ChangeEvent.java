@@ -1,6 +1,7 @@
 package io.docfed.source.capture;
 
 import io.docfed.model.change.RowKey;
+import io.docfed.model.id.DocumentId;
 
 /** An element of a {@link ChangeStream}. */
 public sealed interface ChangeEvent {
@@ -12,6 +13,9 @@ public sealed interface ChangeEvent {
 
   /** No row has the key any more. */
   record Delete(RowKey key) implements ChangeEvent {}
+
+  /** Deletes all items of one document in a collection, whose keys the database does not send. */
+  record DeleteItems(DocumentId id, int fragmentIndex) implements ChangeEvent {}
 
   /** Deletes all rows of a fragment. */
   record Truncate(int fragmentIndex) implements ChangeEvent {}

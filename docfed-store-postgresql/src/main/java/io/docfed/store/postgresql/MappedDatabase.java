@@ -1,15 +1,13 @@
 package io.docfed.store.postgresql;
 
-import static java.util.Objects.requireNonNull;
-
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.capture.LiveSources;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
 import io.docfed.store.postgresql.driver.OversizedRowException;
@@ -44,14 +42,12 @@ public final class MappedDatabase {
   private final PostgresSettings settings;
 
   public MappedDatabase(Schema schema, Source source) {
-    StoreConfig store = requireNonNull(source.capture()).database();
+    Source readOnly = LiveSources.toDatabaseSource(source);
     for (String key : List.of("create_tables", "override_constraints", "side_schema")) {
-      if (store.options().containsKey(key)) {
+      if (readOnly.store().options().containsKey(key)) {
         throw StoreOptions.of(source).createError(key, "applies only to a managed source");
       }
     }
-    Source readOnly =
-        new Source(source.name(), source.views(), source.capabilities(), true, 1, 1, store);
     settings = PostgresSettings.read(schema, new Shard(0, readOnly, 0));
   }
 

@@ -2,14 +2,8 @@ package io.docfed.store.postgresql.capture;
 
 import static java.util.Objects.requireNonNull;
 
-import io.docfed.model.change.RowKey;
-import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import io.docfed.model.value.Row;
-import io.docfed.source.capture.CapturedRow;
-import io.docfed.source.mapping.FieldMapping;
-import io.docfed.source.mapping.IdLength;
-import io.docfed.source.mapping.StoredValueException;
+import io.docfed.source.capture.RowMapper;
 import io.docfed.store.postgresql.table.CatalogColumn;
 import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.ColumnDecoder;
@@ -18,22 +12,14 @@ import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the rows of one fragment's table. A row is an array of column texts in the order of {@link
  * MappedTable#listColumns}: the identity, a collection's key, and the other fields.
  */
 final class CapturedTable {
-  private static final String PROBLEM_LOCATION = "`docfed config check --values`";
-
   private static final String INDEX_QUERY =
       """
       SELECT names FROM pg_index, LATERAL (SELECT ARRAY(SELECT attname::text FROM unnest(indkey) WITH ORDINALITY k(number, n)
@@ -45,9 +31,7 @@ final class CapturedTable {
   private final int tableId;
   private final String qualifiedName;
   private final List<String> scanKeyNames;
-  private final List<FieldMapping> fields;
-  private final List<ColumnDecoder> decoders;
-  private final @Nullable Object[] constants;
+  private final RowMapper<String> mapper;
 
   private CapturedTable(
       MappedTable table, long tableId, String qualifiedName, List<String> scanKeyNames) {
@@ -55,13 +39,11 @@ final class CapturedTable {
     this.tableId = (int) tableId;
     this.qualifiedName = qualifiedName;
     this.scanKeyNames = scanKeyNames;
-    fields = table.listColumns().stream().map(MappedColumn::getMapping).toList();
-    decoders =
-        fields.stream().map(field -> new ColumnDecoder(field, getColumn(field.getName()))).toList();
-    constants = new Object[table.getMapping().getFragment().rowWidth()];
-    for (FieldMapping field : table.getMapping().fields()) {
-      constants[field.getField().index()] = field.getConstant();
-    }
+    mapper =
+        new RowMapper<>(
+            table.getMapping(),
+            field -> new ColumnDecoder(field, getColumn(field.getName()))::toExternalValue,
+            text -> text);
   }
 
   static CapturedTable bind(Connection connection, MappedTable table) throws SQLException {
@@ -142,55 +124,7 @@ final class CapturedTable {
     return table.matchIds("t", ids);
   }
 
-  /** Reads only the key columns of the row. */
-  RowKey decodeKey(@Nullable String[] texts) {
-    DocumentId id = null;
-    try {
-      id = decodeId(texts);
-      return RowKey.of(
-          id,
-          getFragmentIndex(),
-          table.isHeader() ? null : decoders.get(1).toStoredValue(texts[1]));
-    } catch (StoredValueException _) {
-      return new RowKey(
-          id, getFragmentIndex(), null, table.isHeader() ? texts[0] : texts[0] + ", " + texts[1]);
-    }
-  }
-
-  private DocumentId decodeId(@Nullable String[] texts) {
-    DocumentId id = table.getMapping().toDocumentId(decoders.getFirst().toExternalValue(texts[0]));
-    IdLength.checkId(table.getMapping(), id);
-    return id;
-  }
-
-  /** Maps a row, of which an update may have omitted the columns with omittedIndexes. */
-  CapturedRow decodeRow(RowKey key, @Nullable String[] texts, Set<Integer> omittedIndexes) {
-    @Nullable Object[] values = constants.clone();
-    Set<Integer> omittedFields = new HashSet<>(0);
-    Map<Integer, String> problems = new HashMap<>(0);
-    for (int index = key.id() == null ? 0 : 1; index < texts.length; index++) {
-      int fieldIndex =
-          index == 0 ? CapturedRow.IDENTITY_INDEX : fields.get(index).getField().index();
-      try {
-        if (index == 0) {
-          var _ = decodeId(texts);
-        } else if (omittedIndexes.contains(index)) {
-          omittedFields.add(fieldIndex);
-        } else {
-          values[fieldIndex] = decoders.get(index).toStoredValue(texts[index]);
-        }
-      } catch (StoredValueException e) {
-        problems.put(fieldIndex, e.redact(PROBLEM_LOCATION).getMessage());
-      }
-    }
-    return omittedFields.isEmpty() && problems.isEmpty()
-        ? CapturedRow.of(new Row(values))
-        : new CapturedRow(new Row(values), Set.copyOf(omittedFields), Map.copyOf(problems));
-  }
-
-  /** Passes a row without omitted columns to the consumer. */
-  void deliverRow(@Nullable String[] texts, BiConsumer<RowKey, CapturedRow> consumer) {
-    RowKey key = decodeKey(texts);
-    consumer.accept(key, decodeRow(key, texts, Set.of()));
+  RowMapper<String> getMapper() {
+    return mapper;
   }
 }

@@ -2,13 +2,11 @@ package io.docfed.store.postgresql.capture;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.docfed.model.schema.Field;
 import io.docfed.source.capture.ContinuityException;
-import io.docfed.source.mapping.DateFormat;
-import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.capture.LiveSources;
+import io.docfed.source.capture.RowMapper;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.table.CatalogTable;
@@ -16,14 +14,10 @@ import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.StringJoiner;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A hash of all that can change mapped values without an event in the stream: the source's view and
@@ -73,41 +67,17 @@ final class CatalogFingerprint {
   CatalogFingerprint(MappedDatabase database, Publication publication) {
     List<Sql> parts = new ArrayList<>();
     parts.add(Sql.of(PUBLICATION_EXPRESSION, Sql.quoteLiteral(publication.name())));
-    StringJoiner description = new StringJoiner(" ");
     for (FragmentMapping mapping : database.getMappings()) {
-      List<FieldMapping> fields =
-          Lists.asList(mapping.identity(), mapping.fields().toArray(FieldMapping[]::new));
       parts.add(
           Sql.of(
               TABLE_EXPRESSION,
               Sql.quoteLiteral(CatalogTable.quoteTableName(mapping.name())),
-              fields.stream()
-                  .filter(field -> !field.isConstant())
+              RowMapper.listColumns(mapping).stream()
                   .map(field -> Sql.quoteLiteral(field.getName()))
                   .collect(Collectors.joining(", ", "ARRAY[", "]::name[]"))));
-      description
-          .add(mapping.ids().offset() + mapping.ids().prefix())
-          .add(mapping.view().selection().toString());
-      fields.forEach(field -> description.add(describeField(field)));
     }
     query = Sql.of("SELECT concat_ws(';', {})", Sql.join(", ", parts));
-    definition = description.toString();
-  }
-
-  private static String describeField(FieldMapping mapping) {
-    Field field = mapping.getField();
-    DateFormat format = mapping.getDateFormat();
-    return Arrays.toString(
-        new @Nullable Object[] {
-          field.index(),
-          field.type(),
-          field.nullable(),
-          mapping.isConstant() ? Arrays.asList(mapping.getConstant()) : mapping.getName(),
-          new TreeMap<>(mapping.getCodes()),
-          mapping.getUnit(),
-          format == null ? null : format.getPattern(),
-          mapping.getTimeZone()
-        });
+    definition = LiveSources.describeMappings(database.getMappings());
   }
 
   Reading read(Connection connection) throws SQLException {

@@ -168,7 +168,9 @@ final class PgOutputDecoder {
       emitEvent(new ChangeEvent.Delete(oldKey));
       emitEvent(new ChangeEvent.Delete(key));
     }
-    emitEvent(new ChangeEvent.Upsert(key, binding.table().decodeRow(key, texts, omittedIndexes)));
+    emitEvent(
+        new ChangeEvent.Upsert(
+            key, binding.table().getMapper().decodeRow(key, texts, omittedIndexes)));
   }
 
   private static RowKey decodeKey(Binding binding, @Nullable String[] texts) {
@@ -177,7 +179,7 @@ final class PgOutputDecoder {
       throw new ContinuityException(
           "a change of " + table.getQualifiedName() + " lacks a key column");
     }
-    return table.decodeKey(texts);
+    return table.getMapper().decodeKey(texts);
   }
 
   private static @Nullable String[] selectTexts(Binding binding, Tuple tuple) {

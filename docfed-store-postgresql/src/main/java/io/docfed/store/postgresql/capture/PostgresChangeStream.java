@@ -7,6 +7,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
+import io.docfed.source.capture.TableScan;
 import io.docfed.store.postgresql.table.Sql;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -44,7 +45,7 @@ final class PostgresChangeStream implements ChangeStream {
   private final ReplicationSlots slots;
   private final long clusterId;
   private final Start start;
-  private final TableScan scan;
+  private final TableScan<ControlConnection> scan;
   private final PgOutputDecoder decoder;
   private final Deque<ChangeEvent> events = new ArrayDeque<>();
 
@@ -64,7 +65,7 @@ final class PostgresChangeStream implements ChangeStream {
     this.slots = slots;
     this.clusterId = clusterId;
     this.start = start;
-    scan = new TableScan(control, this::openScanConnection, start.tables());
+    scan = ScannedTable.createScan(control, this::openScanConnection, start.tables());
     decoder = new PgOutputDecoder(start, events::add, pendingXids::add);
   }
 
@@ -226,7 +227,7 @@ final class PostgresChangeStream implements ChangeStream {
       for (int index = 0; index < columnCount; index++) {
         texts[index] = rows.getString(index + 1);
       }
-      table.deliverRow(texts, consumer);
+      table.getMapper().deliverRow(texts, consumer);
     }
   }
 

@@ -1,13 +1,9 @@
 package io.docfed.store.postgresql.capture;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Lists;
-import com.google.common.hash.Hashing;
 import io.docfed.model.Deadline;
-import io.docfed.model.change.RowKey;
-import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeStream;
+import io.docfed.source.capture.LiveSources;
 import io.docfed.source.capture.OwnerDatabase;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.store.postgresql.MappedDatabase;
@@ -15,12 +11,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.BiConsumer;
 
 /** Creates, resumes and removes the streams of one source. */
 final class PostgresOwnerDatabase implements OwnerDatabase {
-  private static final int MAX_REPORTED_ROWS = 20;
 
   private final MappedDatabase database;
   private final ReplicationSlots slots;
@@ -30,20 +23,9 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
   PostgresOwnerDatabase(MappedDatabase database, boolean allowsAmendments) {
     this.allowsAmendments = allowsAmendments;
     this.database = database;
-    String name = formatObjectName(database.getSource().name());
+    String name = LiveSources.formatObjectName(database.getSource().name());
     slots = new ReplicationSlots(name);
     publication = new Publication(name);
-  }
-
-  /** A slot's name has at most 63 lowercase letters, digits and underscores. */
-  private static String formatObjectName(String sourceName) {
-    String name =
-        sourceName.matches("[a-z0-9-]{1,36}")
-            ? sourceName
-            : sourceName.substring(0, Math.min(sourceName.length(), 27))
-                + "_"
-                + Hashing.murmur3_32_fixed().hashString(sourceName, UTF_8);
-    return "docfed_" + name.replace('-', '_');
   }
 
   @Override
@@ -56,28 +38,11 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
                       .bindCheckedTables(allowsAmendments));
       List<String> warnings = new ArrayList<>(control.call(slots::describeIdleSlots));
       if (scansValues) {
-        warnings.addAll(listInvalidRows(new TableScan(control, control::createSibling, tables)));
+        warnings.addAll(
+            ScannedTable.createScan(control, control::createSibling, tables).listInvalidRows());
       }
       return warnings;
     }
-  }
-
-  private static List<String> listInvalidRows(TableScan scan) {
-    List<String> descriptions = new ArrayList<>();
-    BiConsumer<RowKey, CapturedRow> collector =
-        (key, row) -> {
-          if (!row.problemsByField().isEmpty() && descriptions.size() < MAX_REPORTED_ROWS) {
-            descriptions.add(
-                "%s (in document %s)"
-                    .formatted(
-                        row.problemsByField().values().iterator().next(),
-                        Objects.requireNonNullElse(key.id(), key.unmappedText())));
-          }
-        };
-    for (boolean hasNext = true; hasNext && descriptions.size() < MAX_REPORTED_ROWS; ) {
-      hasNext = scan.scanNextRanges(List.of(collector));
-    }
-    return descriptions;
   }
 
   /** Capture continues if only amendments lack something. */

@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql.capture;
 
+import io.docfed.source.capture.LiveSources;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
@@ -7,7 +8,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Finds all that keeps a database from being followed safely, with the statements that fix it. */
 final class Prerequisites {
@@ -129,13 +129,7 @@ final class Prerequisites {
           "the role may not publish the tables, so their owner must, after any change above: "
               + statements);
     }
-    if (!problems.isEmpty()) {
-      throw database.createError(
-          problems.stream()
-              .distinct()
-              .collect(
-                  Collectors.joining("\n  ", "its database is not ready for mode: live:\n  ", "")));
-    }
+    LiveSources.checkNoProblems(database.getSource(), problems);
     return tables;
   }
 

@@ -68,7 +68,7 @@ final class RangeScan {
     int rowCount = 0;
     for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
       @Nullable String[] texts = parseLine(line, columnCount);
-      table.deliverRow(texts, consumer);
+      table.getMapper().deliverRow(texts, consumer);
       lastRow = texts;
       rowCount++;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.ReadAheadQueue;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.driver.OversizedRowException;
 import java.nio.ByteBuffer;
@@ -12,11 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -25,13 +22,7 @@ import org.postgresql.replication.PGReplicationStream;
 
 /** The replication connection. Its thread reads a bounded number of bytes ahead of the consumer. */
 final class ReplicationReader implements AutoCloseable {
-  private static final int MAX_QUEUED_BYTES = 8 << 20;
-  private static final int MESSAGE_OVERHEAD_BYTES = 96;
-  private static final int STATUS_INTERVAL_MILLIS = 1000;
-  private static final ByteBuffer END_OF_STREAM = ByteBuffer.allocate(0);
-
-  /** No message of pgoutput is so short. */
-  private static final ByteBuffer WAKE_UP = ByteBuffer.allocate(1);
+  private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
 
   /**
    * A missing WAL segment or publication, and an unreadable WAL record. No retry gets past them.
@@ -41,10 +32,8 @@ final class ReplicationReader implements AutoCloseable {
   private final MappedDatabase database;
   private final Deadline lifetime;
   private final Runnable canceller = this::abort;
-  private final BlockingQueue<ByteBuffer> messages = new LinkedBlockingQueue<>();
-  private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
+  private final ReadAheadQueue<ByteBuffer> messages = new ReadAheadQueue<>();
   private volatile @Nullable Connection connection;
-  private volatile @Nullable RuntimeException failure;
   private volatile long acknowledgedLsn;
   private volatile boolean isClosed;
   private int serverProcessId;
@@ -85,7 +74,7 @@ final class ReplicationReader implements AutoCloseable {
               .withSlotOption("proto_version", 1)
               .withSlotOption("publication_names", publicationName)
               .withSlotOption("messages", true)
-              .withStatusInterval(STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+              .withStatusInterval((int) STATUS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
               // By default the driver acknowledges the position of each keepalive message.
               .withAutomaticFlush(false)
               .start();
@@ -101,34 +90,27 @@ final class ReplicationReader implements AutoCloseable {
   }
 
   private void readMessages(PGReplicationStream stream) {
+    RuntimeException failure = database.createUnreachable("it has ended the replication stream");
     try {
       for (ByteBuffer message = stream.read();
           message != null && !isClosed;
           message = stream.read()) {
         // The server disconnects a client that does not answer within wal_sender_timeout.
-        while (!freeBytes.tryAcquire(
-            getCost(message), STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+        while (!messages.tryAddMessage(message, message.capacity(), STATUS_INTERVAL)) {
           stream.forceUpdateStatus();
         }
-        messages.add(message);
         LogSequenceNumber lsn = LogSequenceNumber.valueOf(acknowledgedLsn);
         stream.setFlushedLSN(lsn);
         stream.setAppliedLSN(lsn);
       }
-      failure = database.createUnreachable("it has ended the replication stream");
     } catch (SQLException e) {
       failure = translateError(e);
     } catch (InterruptedException | RuntimeException e) {
       failure = database.createUnreachable("the replication stream has failed: " + e);
     } finally {
       abort();
-      messages.add(END_OF_STREAM);
+      messages.addFailure(failure);
     }
-  }
-
-  private static int getCost(ByteBuffer message) {
-    return Math.min(message.capacity(), MAX_QUEUED_BYTES - MESSAGE_OVERHEAD_BYTES)
-        + MESSAGE_OVERHEAD_BYTES;
   }
 
   private RuntimeException translateError(SQLException error) {
@@ -145,26 +127,11 @@ final class ReplicationReader implements AutoCloseable {
 
   /** Returns the next message of pgoutput, or null if none arrives within the timeout. */
   @Nullable ByteBuffer pollMessage(Duration timeout) {
-    ByteBuffer message;
-    try {
-      message = messages.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw database.createUnreachable("the capture thread was interrupted");
-    }
-    if (message != null && message.capacity() == 0) {
-      throw Objects.requireNonNullElseGet(
-          failure, () -> database.createUnreachable("the replication reader has stopped"));
-    }
-    if (message == null || message.capacity() == WAKE_UP.capacity()) {
-      return null;
-    }
-    freeBytes.release(getCost(message));
-    return message;
+    return messages.pollMessage(timeout);
   }
 
   void wakeUp() {
-    messages.add(WAKE_UP);
+    messages.wakeUp();
   }
 
   /** The next status update carries the position. */

@@ -123,9 +123,4 @@ public final class ColumnDecoder {
       throw mapping.createValueError(text, "does not fit " + mapping.getField().type());
     }
   }
-
-  /** Throws a {@link StoredValueException} for a value that does not fit the field. */
-  public @Nullable Object toStoredValue(@Nullable String text) {
-    return mapping.toStoredValue(toExternalValue(text));
-  }
 }
