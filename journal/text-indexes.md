@@ -37,4 +37,4 @@ The view takes 2,226 MiB, most of it the six trigrams of each item's random mode
 ## Failures and wrong guesses
 
 - `'%ump kni%'` took nearly four times the CPU of two words. Every head with both parts, in any order, was a candidate, and each of its rows was decoded. The last part of a pattern must be in the tail unless the head matches alone, which now removes such heads. In a later run, on a machine that was twice as slow, its CPU time was 1.3 to 1.9 times that of two words, against 3.6 to 3.9 times before. The mix then had p99 65 and 88 ms at 150/s.
-- The first version made a text filter of every such predicate, since a store's scan is far faster than the mediator's. But a store may test its filters before the row filter, and `ConditionTranslatorTest` showed that a user's `LIKE` then ran on hidden documents. Only a field with a declared index gets the filter now.
+- The first version made a text filter of every such predicate, since a store's scan is far faster than the mediator's. But a store may test its filters before the row filter, and `ConditionTranslatorTest` showed that a user's `LIKE` then ran on hidden documents. Only a field with a declared index gets the filter now, and [only for a user without a row filter](bugs/text-index-timing-discloses-hidden-words.md).

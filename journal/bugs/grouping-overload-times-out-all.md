@@ -17,4 +17,4 @@
 
 **Fix.** [The scheduler](../admission.md#one-scheduler) moves a query to the heavy level by its slot time once it has done some work, and each step renews its lease. The same load gave 26 answers, 574 times 429 and no 504, and the other user's slowest lookup took 0.07 s.
 
-**Test.** `SchedulerSimulationTest.overloadOfAnyCostIsRefusedAndDelaysNoLookup` and `FairLaneTest.keepsTheSlotOfARequestThatMakesSteps`. They replace a script that failed before the fix and passed after it.
+**Test.** `SchedulerSimulationTest.overloadOfAnyCostIsRefusedAndDelaysNoLookup` and `FairLaneTest.keepsTheSlotOfARequestThatMakesSteps`. `GroupingOverloadTest` sends the load above to a real mediator, so it also covers the classification of requests.

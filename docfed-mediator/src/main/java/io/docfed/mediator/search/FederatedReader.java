@@ -18,6 +18,7 @@ import io.docfed.mediator.read.HeaderAggregation;
 import io.docfed.mediator.read.ItemAggregation;
 import io.docfed.mediator.read.PlanStep;
 import io.docfed.mediator.read.Projection;
+import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.mediator.read.RowAggregation;
 import io.docfed.mediator.read.Scan;
 import io.docfed.mediator.read.SubqueryTrace;
@@ -262,7 +263,8 @@ final class FederatedReader implements DocumentReader {
   }
 
   private Condition normalize(Expression filter) {
-    return new FilterNormalizer(runner.getFederation(), runner.getOptions().parameters())
+    ReaderOptions options = runner.getOptions();
+    return new FilterNormalizer(runner.getFederation(), options.parameters(), options.rowFilter())
         .normalize(filter);
   }
 

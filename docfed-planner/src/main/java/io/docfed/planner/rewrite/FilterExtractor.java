@@ -15,8 +15,8 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,19 +35,19 @@ final class FilterExtractor {
   private final WorkMeter meter = WorkMeter.getCurrent(null);
   private long textLength;
 
-  private final Predicate<Field> allowsTextFilter;
+  private final BiPredicate<Expression, Field> allowsTextFilter;
 
   FilterExtractor(@Nullable Object[] parameters) {
-    this(parameters, _ -> true);
+    this(parameters, (_, _) -> true);
   }
 
-  FilterExtractor(@Nullable Object[] parameters, Predicate<Field> allowsTextFilter) {
+  FilterExtractor(@Nullable Object[] parameters, BiPredicate<Expression, Field> allowsTextFilter) {
     constants = new EvaluationContext(parameters);
     this.allowsTextFilter = allowsTextFilter;
   }
 
-  boolean allowsTextFilter(Field field) {
-    return allowsTextFilter.test(field);
+  boolean allowsTextFilter(Expression predicate, Field field) {
+    return allowsTextFilter.test(predicate, field);
   }
 
   /** Counts a text for each use, because each filter and each subquery may get a copy. */

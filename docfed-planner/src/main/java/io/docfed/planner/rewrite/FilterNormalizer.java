@@ -36,10 +36,24 @@ public final class FilterNormalizer {
   private final Field identityField;
 
   public FilterNormalizer(Federation federation, @Nullable Object[] parameters) {
+    this(federation, parameters, Expression.TRUE);
+  }
+
+  /**
+   * Under a rowFilter other than TRUE, only its own predicates become text filters. A text index
+   * also lists hidden documents, so the user's stay residuals, which follow the row filter. See
+   * journal/bugs/text-index-timing-discloses-hidden-words.md.
+   */
+  public FilterNormalizer(
+      Federation federation, @Nullable Object[] parameters, Expression rowFilter) {
     this.federation = federation;
-    // A store may test a text filter on documents that a row filter hides. So a field gets one only
-    // if the federation has chosen that for it, by declaring an index.
-    extractor = new FilterExtractor(parameters, federation::hasTextIndex);
+    extractor =
+        new FilterExtractor(
+            parameters,
+            (predicate, field) ->
+                federation.hasTextIndex(field)
+                    && (rowFilter.equals(Expression.TRUE)
+                        || Expressions.contains(rowFilter, predicate::equals)));
     enclosingFilters =
         new EnclosingFilters(extractor, field -> mayHoldInvalidValues(federation, field));
     identityField =

@@ -28,7 +28,7 @@ record TextFilterExtractor(
    */
   @Nullable List<FieldFilter> extract(Expression predicate) {
     FieldFilter.Text filter = findFilter(predicate);
-    if (filter == null) {
+    if (filter == null || !constants.allowsTextFilter(predicate, filter.field())) {
       return null;
     }
     TextPattern pattern = filter.pattern();
@@ -126,7 +126,6 @@ record TextFilterExtractor(
       Expression operand, TextPattern.Kind kind, Expression pattern, float minSimilarity) {
     Field field = fieldResolver.apply(operand);
     if (field == null
-        || !constants.allowsTextFilter(field)
         || !Expressions.isConstant(pattern)
         || !(constants.evaluate(pattern) instanceof String source)
         || source.length() > TextPattern.MAX_SOURCE_LENGTH

@@ -42,7 +42,7 @@ public final class Aggregator {
     List<Atom> atoms =
         whole.atoms().stream().filter(atom -> !grouping.rows().implies(atom)).toList();
     selection = new PreparedSelection(new Selection(whole.range(), whole.ids(), atoms), context);
-    rowAtom = new PreparedAtom(grouping.rows(), context);
+    rowAtom = PreparedAtom.createForSelectedDocuments(grouping.rows(), context);
     totals = new GroupTotals(grouping, aggregate.maxBytes());
   }
 

@@ -32,7 +32,7 @@ final class BlockWriter {
     this.afterKey = afterKey;
     this.sets = sets;
     this.context = context;
-    atom = new PreparedAtom(projection.atom(), context);
+    atom = PreparedAtom.createForSelectedDocuments(projection.atom(), context);
     long total = 0;
     for (int i = 0; i < sets.length; i++) {
       RowSet rows = sets[i];

@@ -24,11 +24,23 @@ final class PreparedAtom {
   private final List<RowMatcher> matchers = new ArrayList<>();
 
   PreparedAtom(Atom atom, ReadContext context) {
+    this(atom, context, true);
+  }
+
+  /**
+   * Prepares an atom that is tested on the rows of documents that are already selected. It reads no
+   * text index, whose time would depend on the words of documents that a row filter hides.
+   */
+  static PreparedAtom createForSelectedDocuments(Atom atom, ReadContext context) {
+    return new PreparedAtom(atom, context, false);
+  }
+
+  private PreparedAtom(Atom atom, ReadContext context, boolean mayUseTextIndex) {
     prefetcher = context.getPrefetcher();
     this.atom = atom;
     filters = new ArrayList<>(atom.filters().size());
     for (FieldFilter filter : atom.filters()) {
-      filters.add(PreparedFilter.of(filter));
+      filters.add(PreparedFilter.of(filter, mayUseTextIndex));
     }
   }
 

@@ -147,7 +147,7 @@ public final class Searcher {
     long[] locations = hits.locations();
     Column column = new Column(locations.length);
     PreparedAtom atom =
-        new PreparedAtom(
+        PreparedAtom.createForSelectedDocuments(
             switch (output) {
               case Output.HeaderValue _ -> Atom.of(state.schema().schema().getHeader());
               case Output.ItemCount count -> count.atom();

@@ -291,7 +291,8 @@ public final class Table {
         && getColumn(text.field()) instanceof StringColumn column) {
       return new ColumnFilter(
           column,
-          new TextPredicate(column, text.pattern(), textIndexes.get(column)),
+          new TextPredicate(
+              column, text.pattern(), filter.mayUseTextIndex() ? textIndexes.get(column) : null),
           0,
           Integer.MAX_VALUE,
           null);
