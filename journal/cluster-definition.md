@@ -86,3 +86,7 @@ Three embedded sources with one replica each and 50,000 orders, upgraded from th
 | drop a field | 202 | 0 | 0.40 s | 0.5 s |
 
 Large stores and high rates were not measured. A store's reopening replays its unflushed changes, and a view over `*` is built again for each added field, so both may cost more there.
+
+## A replica that misses a remapping
+
+The vote on a new mapping compares the two columns at the commit that activates it. A replica that was down compared them at its own, earlier position, where an amendment that it lacked could make them differ, and stayed refused. Ignoring the amended rows was rejected, because the store's checksums are incremental and would start from wrong values. Instead the node applies each missed amendment under the mapping of its own version, and compares again.

@@ -83,7 +83,7 @@ From the commit to a mediator's adoption took 11 to 14 ms, and 181 ms the first 
 
 ## The commit log's members
 
-A member is moved like a replica, but its promotion is the log's [own change of members](log-membership.md), which has no version to mark. A promotion ends early only if the learner has failed. If the learner becomes a member at just that moment, it is a dead member like any other, and is replaced. The placement keeps every such move, so that a cluster file of any age can be brought to the present members.
+A member is moved like a replica, but its promotion is the log's [own change of members](log-membership.md), which has no version to mark. A promotion ends early only if the learner has failed. If the learner becomes a member at just that moment, it is a dead member like any other, and is replaced. If another member dies during a move, the log refuses to give up a responsive one, and the move then blocked the repair forever. Its learner now replaces the dead member instead. Cancelling it was rejected: a learner that is stopped just as the log adds it would leave one member of three. The placement keeps every such move, so that a cluster file of any age can be brought to the present members.
 
 ## Runs on separate processes
 

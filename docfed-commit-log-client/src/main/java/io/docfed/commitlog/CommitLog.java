@@ -70,6 +70,12 @@ public interface CommitLog extends AutoCloseable {
     return getKnownHead().position();
   }
 
+  /**
+   * Returns a random number that each restore replaces, as of the last read of the head, or 0
+   * before it. Does not block.
+   */
+  long getKnownHistoryId();
+
   /** Returns false if a restore has lost or replaced a commit up to the position. */
   boolean containsPosition(LogPosition position, Deadline deadline);
 

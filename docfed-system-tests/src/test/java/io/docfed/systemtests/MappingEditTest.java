@@ -130,6 +130,22 @@ class MappingEditTest {
     }
   }
 
+  @Test
+  void databaseThatMissedAnAmendmentBeforeARemappingCatchesUp() throws Exception {
+    ObjectNode edited = createRemappingEdit();
+    try (LocalFederation federation = LocalFederation.startBeforeEdit(original, edited, 1)) {
+      commitAmendment(federation, 1, "{'set': {'reference': 'new'}}");
+      assertThat(queryReferences(federation)).containsExactly("new", "2", "3", "4");
+      copyDatabase(federation, "lagging0");
+      commitAmendment(federation, 1, "{'set': {'reference': '1'}}");
+      federation.applyDefinition(edited);
+      commitAmendment(federation, 2, "{'set': {'reference': 'later'}}");
+
+      federation.restartNodes(withDatabases(edited, "lagging"), FIRST);
+      assertThat(queryReferences(federation)).containsExactly("1", "later", "3", "4");
+    }
+  }
+
   private void copyDatabase(LocalFederation federation, String name) throws Exception {
     federation.stopNode(FIRST);
     server.execute("postgres", "CREATE DATABASE " + name + " TEMPLATE north");

@@ -52,11 +52,13 @@ final class RecordingClient implements AutoCloseable {
     }
   }
 
+  /**
+   * It has no connect timeout, which would include the TLS handshake: {@link #TIMEOUT} covers the
+   * whole exchange.
+   */
   private final HttpClient http =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(1))
-          .build();
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
   private final String token;
   private final HistoryFile history;
 

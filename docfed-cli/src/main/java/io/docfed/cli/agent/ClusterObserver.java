@@ -172,6 +172,9 @@ public final class ClusterObserver implements AutoCloseable {
 
   private static Probe classifyLearner(Topology.Node learner, Map<Topology.Node, Probe> probes) {
     Probe own = requireNonNull(probes.get(learner));
+    if (own.condition() == Condition.DIVERGED) {
+      return new Probe(Condition.BLOCKED, own.detail());
+    }
     if (learner.role() == Topology.Role.COMMIT_LOG && own.condition() == Condition.CATCHING_UP) {
       // The log's own change of members copies the data, and waits until the node has caught up.
       return new Probe(Condition.CURRENT, own.detail());
@@ -255,7 +258,8 @@ public final class ClusterObserver implements AutoCloseable {
     Condition condition =
         switch (status.reasonCode()) {
           case STALLED, STORE_FAILED -> Condition.DOWN;
-          case STORE_UNAVAILABLE, LOG_DIVERGED, ROWS_MISSING, ROWS_DIFFER, DEFINITION_REFUSED ->
+          case LOG_DIVERGED -> Condition.DIVERGED;
+          case STORE_UNAVAILABLE, ROWS_MISSING, ROWS_DIFFER, DEFINITION_REFUSED ->
               Condition.BLOCKED;
           default -> Condition.CATCHING_UP;
         };

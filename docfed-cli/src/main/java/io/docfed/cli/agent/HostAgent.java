@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.cli.cluster.ClusterDirectory;
+import io.docfed.cli.cluster.NodeProcesses;
 import io.docfed.cli.node.AgentCalls;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.ClusterConnection;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.PlacementFile;
 import io.docfed.cli.plan.HostsFile;
+import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.DefinitionLog;
@@ -95,6 +97,8 @@ public final class HostAgent {
     try (RpcServer _ = agent.connection.getTransport().listen(node.node(), routes)) {
       LOG.info(
           "The agent of {} started with pid {}", node.node().host(), ProcessHandle.current().pid());
+      Process watchdog = new NodeProcesses(directory, agent.config).startAgentWatchdog();
+      Runtime.getRuntime().addShutdownHook(new Thread(watchdog::destroyForcibly));
       Thread.ofPlatform()
           .daemon()
           .name("controller")
@@ -142,6 +146,11 @@ public final class HostAgent {
     PlacementState placement = null;
     try {
       placement = followPlacement();
+    } catch (LogDivergedException e) {
+      // Its log clients refuse the restored log permanently. Without the shutdown hooks, the
+      // watchdog restarts it.
+      LOG.warn("The agent restarts, because {}", e.getMessage());
+      Runtime.getRuntime().halt(1);
     } catch (DocfedException e) {
       LOG.debug("Cannot read the placement: {}", e.getMessage());
     }

@@ -128,7 +128,7 @@ public final class RecoverCommand implements Callable<Integer> {
             ? null
             : new ShardRestore.Context(
                 config, backup, backup.loadFederation(config), options, true);
-    RestoreTargets.checkClusterIsStopped(config, "recover");
+    RestoreTargets.checkClusterIsStopped(cluster.getDirectory(), config, "recover");
     List<NodeConfig> nodes = RestoreTargets.listLocalNodes(cluster);
     if (nodes.isEmpty()) {
       return;

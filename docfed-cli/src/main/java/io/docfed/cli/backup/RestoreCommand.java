@@ -97,7 +97,7 @@ public final class RestoreCommand implements Callable<Integer> {
           new ShardRestore.Context(
               config, backup, backup.loadFederation(config), options, restoresAllNodes);
       if (restoresAllNodes) {
-        RestoreTargets.checkClusterIsStopped(config, "--all");
+        RestoreTargets.checkClusterIsStopped(cluster.getDirectory(), config, "--all");
       }
       List<NodeConfig> keptNodes = new ArrayList<>(listNamedNodes(cluster, excludedNames));
       List<NodeConfig> nodes =
@@ -147,8 +147,7 @@ public final class RestoreCommand implements Callable<Integer> {
     ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
     PlacementFile placement = PlacementFile.read(backup.path());
     if (!placement.equals(PlacementFile.read(directory.path()))) {
-      RestoreTargets.checkClusterIsStopped(
-          directory.addAuxiliaryNodes(directory.loadConfig()), "--all");
+      RestoreTargets.checkClusterIsStopped(directory, directory.loadConfig(), "--all");
       placement.write(directory.path());
     }
   }

@@ -1,7 +1,9 @@
 package io.docfed.cli.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
+import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
@@ -70,13 +72,19 @@ final class RestoreTargets implements AutoCloseable {
     return SourceNode.getShard(config.federation(), node.node());
   }
 
-  /** A running node would keep the accounts or the attached rows from before the restore. */
-  static void checkClusterIsStopped(ClusterConfig config, String commandName) {
-    for (NodeConfig member : config.nodes()) {
+  /**
+   * A running node would keep the attached rows from before the restore, and an agent would start
+   * nodes during it.
+   */
+  static void checkClusterIsStopped(
+      ClusterDirectory directory, ClusterConfig config, String commandName) throws IOException {
+    for (NodeConfig member :
+        Iterables.concat(
+            directory.addAuxiliaryNodes(config).nodes(), directory.listAgents(config))) {
       if (isListening(member.node())) {
         throw new CommandException(
-            "%s is running; %s needs the whole cluster stopped"
-                .formatted(member.getName(), commandName));
+            "%s is running; %s needs the whole cluster stopped, also on %s"
+                .formatted(member.getName(), commandName, member.node().host()));
       }
     }
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code docfed cluster}, with its short subcommands. */
@@ -46,9 +47,23 @@ public final class ClusterCommand {
           "Start stopped nodes, and return once their processes run. Fails if one exits at its start.")
   void startNodes(
       @Mixin DataDirectoryOption dataDirectory,
+      @Option(
+              names = "--unless-stopped",
+              description = "Omit the nodes that `cluster stop` has stopped, and do not wait.")
+          boolean omitsStoppedNodes,
       @Parameters(paramLabel = "NODE", description = "Default: every node of this machine.")
           @Nullable List<String> names)
       throws IOException, InterruptedException {
+    if (omitsStoppedNodes) {
+      try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
+        for (NodeConfig node : selectNodes(cluster, names)) {
+          if (cluster.getProcesses().tryRestart(node)) {
+            System.out.println(node.getName() + " started");
+          }
+        }
+      }
+      return;
+    }
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       List<NodeConfig> nodes = selectNodes(cluster, names);
       List<NodeConfig> started = cluster.startNodes(nodes);

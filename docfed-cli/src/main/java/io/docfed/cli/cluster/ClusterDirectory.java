@@ -269,6 +269,17 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
     return host.equals(CLIENT_HOST) ? null : LocalLayout.keepNodes(config).createAgentNode(host);
   }
 
+  /** Returns the agents of the machines that run a node, or none in a cluster without agents. */
+  public List<NodeConfig> listAgents(ClusterConfig config) {
+    return Files.exists(getHostsFile())
+        ? config.nodes().stream()
+            .map(node -> node.node().host())
+            .distinct()
+            .map(LocalLayout.keepNodes(config)::createAgentNode)
+            .toList()
+        : List.of();
+  }
+
   /** See {@link ClusterConfig#withAuxiliaryNodes}. */
   public ClusterConfig addAuxiliaryNodes(ClusterConfig config) throws IOException {
     NodeConfig agent = findAgent(config);

@@ -44,6 +44,10 @@ public final class NodeProcesses {
   private static final long POLL_MILLIS = 25;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final List<String> NODE_COMMAND = List.of("io.docfed.cli.Main", "node");
+
+  /** The read ends with the agent, which holds the pipe. The delay bounds the rate of restarts. */
+  private static final String WATCHDOG_SCRIPT = "read -r line; sleep 3; exec \"$@\"";
+
   private static final String ERROR_PREFIX = "docfed: ";
 
   private final ClusterDirectory directory;
@@ -193,6 +197,14 @@ public final class NodeProcesses {
   }
 
   void stopAgent() throws InterruptedException {
+    try {
+      if (Files.exists(getPidFile(LocalLayout.AGENT_NAME))) {
+        DurableFiles.writeString(getRunFile(LocalLayout.AGENT_NAME, STOPPED_SUFFIX), "");
+      }
+    } catch (IOException e) {
+      System.err.println(
+          "warning: an agent that has just crashed may start again: " + e.getMessage());
+    }
     stopProcesses(List.of(LocalLayout.AGENT_NAME), STOP_TIMEOUT);
   }
 
@@ -228,18 +240,33 @@ public final class NodeProcesses {
    * Has a new process replace the agent, from the installation that its launcher now belongs to.
    */
   public void startAgentReplacement() throws IOException {
+    startAgentCommand(List.of(), "restart");
+  }
+
+  /**
+   * Starts a shell that waits for the end of this process, and then starts the agent unless a
+   * command has stopped it.
+   */
+  public Process startAgentWatchdog() throws IOException {
+    Process watchdog =
+        startAgentCommand(
+            List.of("/bin/sh", "-c", WATCHDOG_SCRIPT, "sh"), "start", "--unless-stopped");
+    Files.writeString(getPidFile(LocalLayout.AGENT_NAME + "-watchdog"), watchdog.pid() + "\n");
+    return watchdog;
+  }
+
+  @CanIgnoreReturnValue
+  private Process startAgentCommand(List<String> prefix, String... subcommand) throws IOException {
     String launcher = System.getProperty(LAUNCHER_PROPERTY);
     List<String> command = createSessionCommand();
+    command.addAll(prefix);
     command.addAll(
         launcher == null ? List.of(getJavaPath(), NODE_COMMAND.getFirst()) : List.of(launcher));
-    command.addAll(
-        List.of(
-            "cluster",
-            "restart",
-            "--data-dir",
-            directory.path().toString(),
-            LocalLayout.AGENT_NAME));
-    createBuilder(command, LocalLayout.AGENT_NAME).start();
+    command.add("cluster");
+    command.addAll(List.of(subcommand));
+    command.addAll(List.of("--data-dir", directory.path().toString(), LocalLayout.AGENT_NAME));
+    Files.createDirectories(directory.getRunDirectory());
+    return createBuilder(command, LocalLayout.AGENT_NAME).start();
   }
 
   /** Deletes the data of a node that has stopped permanently. Its log stays. */

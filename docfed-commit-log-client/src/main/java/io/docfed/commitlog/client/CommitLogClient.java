@@ -54,7 +54,7 @@ final class CommitLogClient implements CommitLog {
     this.tracker = tracker;
     this.connection = connection;
     decoder = new CommitDecoder(connection, tracker.getSchema());
-    metadata = new MetadataCache(connection);
+    metadata = new MetadataCache(connection, tracker);
     pages = new CommitPageReader(this, connection, decoder, tracker);
     bulkChanges = new BulkChangeWriter(this, connection);
   }
@@ -112,6 +112,11 @@ final class CommitLogClient implements CommitLog {
   @Override
   public LogHead getKnownHead() {
     return tracker.getCoveredHead();
+  }
+
+  @Override
+  public long getKnownHistoryId() {
+    return tracker.getHistoryId();
   }
 
   @Override

@@ -29,6 +29,7 @@ final class HeadTracker {
   private final DefinitionBinding binding;
   private volatile LogHead head;
   private volatile LogHead coveredHead;
+  private volatile long historyId;
 
   /** The snapshots have the shards of the federation, and omit all others. */
   HeadTracker(@Nullable Federation federation, DefinitionBinding binding) {
@@ -79,6 +80,10 @@ final class HeadTracker {
     return coveredHead;
   }
 
+  long getHistoryId() {
+    return historyId;
+  }
+
   LogHead getHead() {
     return head;
   }
@@ -93,10 +98,13 @@ final class HeadTracker {
     if (!update.containsKnown()) {
       throw new LogDivergedException(known.position(), number);
     }
+    // A restore that has lost no commit may still have set the metadata back.
+    boolean isNewHistory = update.historyId() != 0 && update.historyId() != historyId;
     // Overlapping reads can reach the leader in another order than they began in.
     if (number < known.snapshot().number()
-        || update.epoch() < known.epoch()
-        || update.metadataVersion() < known.metadataVersion()) {
+        || (!isNewHistory
+            && (update.epoch() < known.epoch()
+                || update.metadataVersion() < known.metadataVersion()))) {
       return known;
     }
     List<IdRange> changedIds = update.changedIds();
@@ -125,6 +133,9 @@ final class HeadTracker {
             update.definitionVersion(),
             update.mirrors());
     head = next;
+    if (isNewHistory) {
+      historyId = update.historyId();
+    }
     if (binding.covers(next.definitionVersion())) {
       coveredHead = next;
     }

@@ -22,13 +22,15 @@ final class MetadataCache {
   /** How often a caller that waits for another's read of the metadata checks its deadline. */
   private static final Duration METADATA_LOCK_TIMEOUT = Duration.ofMillis(50);
 
-  record MetadataSnapshot(long version, Map<String, byte[]> entries) {}
+  record MetadataSnapshot(long historyId, long version, Map<String, byte[]> entries) {}
 
   private final Lock metadataLock = new ReentrantLock();
   private final LogConnection connection;
-  private volatile MetadataSnapshot metadata = new MetadataSnapshot(0, Map.of());
+  private final HeadTracker tracker;
+  private volatile MetadataSnapshot metadata = new MetadataSnapshot(0, 0, Map.of());
 
-  MetadataCache(LogConnection connection) {
+  MetadataCache(LogConnection connection, HeadTracker tracker) {
+    this.tracker = tracker;
     this.connection = connection;
   }
 
@@ -54,13 +56,13 @@ final class MetadataCache {
   /** Concurrent callers share one read, because the map may take tens of megabytes. */
   MetadataSnapshot readVersion(LogHead minimumHead, Deadline deadline) {
     LogHead head = minimumHead;
-    while (metadata.version() < head.metadataVersion()) {
+    while (isOutdated(head)) {
       deadline.check();
       if (!Uninterruptibles.tryLockUninterruptibly(metadataLock, METADATA_LOCK_TIMEOUT)) {
         continue;
       }
       try {
-        if (metadata.version() < head.metadataVersion() && !refreshMetadata(head, deadline)) {
+        if (isOutdated(head) && !refreshMetadata(head, deadline)) {
           head = connection.readHead(deadline);
         }
       } finally {
@@ -70,8 +72,14 @@ final class MetadataCache {
     return metadata;
   }
 
+  private boolean isOutdated(LogHead head) {
+    MetadataSnapshot known = metadata;
+    return known.version() < head.metadataVersion() || known.historyId() != tracker.getHistoryId();
+  }
+
   /** Returns false if the map is older than the head, or has changed between two pages. */
   private boolean refreshMetadata(LogHead head, Deadline deadline) {
+    long historyId = tracker.getHistoryId();
     long number = head.snapshot().number();
     Query.Metadata.MetadataPage page = connection.query(new Query.Metadata(""), number, deadline);
     long version = page.version();
@@ -86,7 +94,7 @@ final class MetadataCache {
       }
       entries.putAll(page.entries());
     }
-    metadata = new MetadataSnapshot(version, Collections.unmodifiableMap(entries));
+    metadata = new MetadataSnapshot(historyId, version, Collections.unmodifiableMap(entries));
     return true;
   }
 }

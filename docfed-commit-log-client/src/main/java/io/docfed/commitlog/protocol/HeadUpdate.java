@@ -19,6 +19,8 @@ import java.util.Map;
  * @param idsByCommit the exact ids of those of the commits that have several, unless all together
  *     are many
  * @param changedIds the id bounds of the last consecutive commits above that position
+ * @param historyId see {@link io.docfed.commitlog.CommitLog#getKnownHistoryId}. The {@link
+ *     MemberReport} encodes it
  */
 public record HeadUpdate(
     boolean containsKnown,
@@ -30,7 +32,23 @@ public record HeadUpdate(
     Map<String, Long> changedShards,
     List<IdRange> changedIds,
     Map<Long, IdList> idsByCommit,
-    MirrorHeads mirrors) {
+    MirrorHeads mirrors,
+    long historyId) {
+  HeadUpdate withHistoryId(long id) {
+    return new HeadUpdate(
+        containsKnown,
+        position,
+        horizon,
+        epoch,
+        metadataVersion,
+        definitionVersion,
+        changedShards,
+        changedIds,
+        idsByCommit,
+        mirrors,
+        id);
+  }
+
   void write(ByteWriter output) {
     output.writeBoolean(containsKnown);
     position.write(output);
@@ -61,6 +79,7 @@ public record HeadUpdate(
         Codecs.readList(input, IdRange::read),
         ImmutableMap.copyOf(
             Codecs.readList(input, entry -> Map.entry(entry.readVarLong(), IdList.read(entry)))),
-        MirrorHeads.read(input));
+        MirrorHeads.read(input),
+        0);
   }
 }

@@ -23,14 +23,16 @@ public record MemberReport(long term, @Nullable HeadUpdate head, @Nullable Membe
     if (members != null) {
       members.write(output);
     }
+    output.writeVarLong(head == null ? 0 : head.historyId());
     return output.toByteArray();
   }
 
   public static MemberReport decode(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);
-    return new MemberReport(
-        input.readVarLong(),
-        input.readBoolean() ? HeadUpdate.read(input) : null,
-        input.readBoolean() ? MemberList.read(input) : null);
+    long term = input.readVarLong();
+    HeadUpdate head = input.readBoolean() ? HeadUpdate.read(input) : null;
+    MemberList members = input.readBoolean() ? MemberList.read(input) : null;
+    long historyId = input.getRemaining() > 0 ? input.readVarLong() : 0;
+    return new MemberReport(term, head == null ? null : head.withHistoryId(historyId), members);
   }
 }

@@ -63,7 +63,8 @@ public final class ArchiveAnswers {
         state.getPosition().number() - known.number() > MAX_CHANGED_ID_COUNT
             ? Map.of()
             : archive.listExactIds(known.number()),
-        archive.getCaptures().getHeads());
+        archive.getCaptures().getHeads(),
+        state.getIdentity().id());
   }
 
   /** Writes what {@link Query#readAnswer} reads. */

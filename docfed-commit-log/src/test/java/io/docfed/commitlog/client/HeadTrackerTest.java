@@ -46,7 +46,8 @@ class HeadTrackerTest {
             .mapToObj(HeadTrackerTest::createRange)
             .toList(),
         Map.of(),
-        MirrorHeads.NONE);
+        MirrorHeads.NONE,
+        0);
   }
 
   private static IdRange createRange(long id) {

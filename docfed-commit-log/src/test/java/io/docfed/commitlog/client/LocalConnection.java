@@ -18,8 +18,8 @@ import java.util.function.LongSupplier;
 
 /** A log of one member on the heap, which applies each command immediately. */
 final class LocalConnection implements LogConnection {
-  private final LogStateMachine stateMachine = new LogStateMachine(new MemoryKeyValueStore());
-  private final QueryServer queryServer = new QueryServer(stateMachine);
+  private LogStateMachine stateMachine = new LogStateMachine(new MemoryKeyValueStore());
+  private QueryServer queryServer = new QueryServer(stateMachine);
   private final HeadTracker tracker;
   private final LongSupplier monotonicMillis;
   private final long startMillis;
@@ -31,6 +31,11 @@ final class LocalConnection implements LogConnection {
     this.tracker = tracker;
     this.monotonicMillis = monotonicMillis;
     startMillis = monotonicMillis.getAsLong();
+  }
+
+  synchronized void deleteState() {
+    stateMachine = new LogStateMachine(new MemoryKeyValueStore());
+    queryServer = new QueryServer(stateMachine);
   }
 
   @Override

@@ -47,6 +47,14 @@ public record ClusterState(
     return candidates.stream().filter(node -> getHealth(node).isCurrent()).count();
   }
 
+  /** Returns a member that has commits which the log lacks, or null. */
+  Topology.@Nullable Node findDivergedNode() {
+    return nodes.stream()
+        .filter(node -> getHealth(node).condition() == NodeHealth.Condition.DIVERGED)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns whether a learner can get the group's data by itself. */
   boolean isCopyable(NodeGroup group) {
     return group.role() == Topology.Role.VIEW

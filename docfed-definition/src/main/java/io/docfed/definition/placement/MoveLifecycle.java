@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.docfed.rpc.Topology;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +56,21 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
   private void advanceLogMove(Move move) {
     Topology.Node learner = requireNonNull(move.learner());
     boolean isPromoting = move.promotionVersion() != 0;
-    if (move.isAppliedIn(cluster.nodes())) {
-      retire(move.replaced());
+    Topology.Node deadMember = findDeadMember(move);
+    // A joint membership has one node more than three or five.
+    if (cluster.nodes().contains(learner)
+        && (move.isAppliedIn(cluster.nodes())
+            || cluster.listMembers(move.getGroup()).size() % 2 == 1)) {
+      // The log may have completed the move as it was before a dead member took it over.
+      Stream.concat(next.logMoves.stream(), Stream.of(move))
+          .filter(
+              started -> learner.equals(started.learner()) && started.isAppliedIn(cluster.nodes()))
+          .map(Move::replaced)
+          .distinct()
+          .forEach(this::retire);
+    } else if (deadMember != null && !cluster.nodes().contains(learner) && !hasFailed(learner)) {
+      next.moves.add(new Move(learner, deadMember, Move.Reason.REPAIR, move.promotionVersion()));
+      next.logMoves.add(next.moves.getLast());
     } else if (!cluster.nodes().contains(learner)
         && (isPromoting
             ? hasFailed(learner) || !cluster.nodes().contains(move.replaced())
@@ -65,6 +79,24 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
     } else {
       next.moves.add(isPromotable(move) ? move.withPromotionVersion(Move.LOG_PROMOTION) : move);
     }
+  }
+
+  /**
+   * The log gives up no responsive member while another is dead, so the learner must replace that
+   * one.
+   */
+  private Topology.@Nullable Node findDeadMember(Move move) {
+    Topology.Node replaced = requireNonNull(move.replaced());
+    return cluster.getHealth(replaced).condition() == NodeHealth.Condition.DOWN
+        ? null
+        : cluster.listPeers(replaced).stream()
+            .filter(
+                peer ->
+                    cluster
+                        .getHealth(peer)
+                        .hasFailedFor(cluster.placement().repair().timeoutMillis()))
+            .findFirst()
+            .orElse(null);
   }
 
   void cancel(Move move) {
@@ -155,6 +187,7 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
   private boolean isRedundant(Topology.Node retired) {
     List<Topology.Node> members = cluster.listPeers(retired);
     return retired.role() != Topology.Role.SOURCE
-        || cluster.countCurrent(members) >= Math.min(2, members.size());
+        || (cluster.findDivergedNode() == null
+            && cluster.countCurrent(members) >= Math.min(2, members.size()));
   }
 }

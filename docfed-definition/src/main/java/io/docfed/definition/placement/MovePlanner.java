@@ -36,6 +36,13 @@ final class MovePlanner {
     if (2 * cluster.reportsByHost().size() < next.hosts.size()) {
       return List.of("fewer than half of the agents answer, so no replica is moved");
     }
+    // Under a new, empty log, an empty learner would count as current, and replace a full replica.
+    Topology.Node diverged = cluster.findDivergedNode();
+    if (diverged != null) {
+      return List.of(
+          diverged.name()
+              + " has commits that the commit log lacks, so the controller starts no move and deletes no replica; restore the log or that node, or discard the node with `docfed cluster replica move`");
+    }
     List<Need> needs =
         cluster.nodes().stream()
             .flatMap(node -> Stream.ofNullable(findNeed(node)))
@@ -62,7 +69,7 @@ final class MovePlanner {
     NodeGroup group = NodeGroup.of(node);
     Host host = cluster.placement().findHost(node.host());
     NodeHealth health = cluster.getHealth(node);
-    if (cluster.isCopyable(group)
+    if ((cluster.isCopyable(group) || node.role() == Topology.Role.MEDIATOR)
         && health.hasFailedFor(cluster.placement().repair().timeoutMillis())
         && (health.condition() == NodeHealth.Condition.DOWN
             || cluster.countCurrent(cluster.listPeers(node)) > 0)) {
@@ -92,7 +99,7 @@ final class MovePlanner {
     if (placer.hasMove(group)) {
       return;
     }
-    if (node.role() == Topology.Role.MEDIATOR) {
+    if (node.role() == Topology.Role.MEDIATOR && need.reason() == Move.Reason.DRAIN) {
       String refusal = cluster.findRetirementRefusal(node);
       if (refusal == null) {
         next.moves.add(new Move(null, node, need.reason(), 0));

@@ -20,6 +20,8 @@ public record NodeHealth(
     CATCHING_UP,
     /** It runs, but cannot get its data. */
     BLOCKED,
+    /** It has commits that the log lacks, so its files may be the only ones that have them. */
+    DIVERGED,
     /** It does not answer, or its disk has failed. */
     DOWN
   }
@@ -29,7 +31,7 @@ public record NodeHealth(
     long sameMillis = next == condition ? elapsedMillis : 0;
     return switch (next) {
       case CURRENT -> new NodeHealth(next, nextDetail, 0, currentMillis + sameMillis);
-      case CATCHING_UP -> new NodeHealth(next, nextDetail, failedMillis, 0);
+      case CATCHING_UP, DIVERGED -> new NodeHealth(next, nextDetail, failedMillis, 0);
       case BLOCKED, DOWN -> new NodeHealth(next, nextDetail, failedMillis + sameMillis, 0);
     };
   }

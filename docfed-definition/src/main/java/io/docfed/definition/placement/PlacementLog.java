@@ -2,9 +2,11 @@ package io.docfed.definition.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.definition.StoredJson;
 import io.docfed.model.Deadline;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** The {@link PlacementState} in the commit log. Thread-safe; methods fail as the log's do. */
 public record PlacementLog(CommitLog log) {
   private static final String KEY = "cluster-placement";
+
+  /** The id of the log's history in which the state was written. */
+  private static final String HISTORY_KEY = "cluster-placement-history";
 
   /** Returns null in a cluster without agents. */
   public @Nullable PlacementState findState(Deadline deadline) {
@@ -44,12 +49,28 @@ public record PlacementLog(CommitLog log) {
     return isStored.get();
   }
 
-  private static Map<String, Optional<byte[]>> createEdit(PlacementState state) {
-    return Map.of(KEY, Optional.of(StoredJson.encode(state)));
+  private Map<String, Optional<byte[]>> createEdit(PlacementState state) {
+    return Map.of(
+        KEY, Optional.of(StoredJson.encode(state)), HISTORY_KEY, Optional.of(encodeHistoryId()));
   }
 
-  private static @Nullable PlacementState decode(Map<String, byte[]> metadata) {
+  private byte[] encodeHistoryId() {
+    return Longs.toByteArray(log.getKnownHistoryId());
+  }
+
+  /** A restore replaces the replicas that were current when a retired node became deletable. */
+  private @Nullable PlacementState decode(Map<String, byte[]> metadata) {
     byte[] encoded = metadata.get(KEY);
-    return encoded == null ? null : StoredJson.decode(encoded, PlacementState.class);
+    if (encoded == null) {
+      return null;
+    }
+    PlacementState state = StoredJson.decode(encoded, PlacementState.class);
+    if (Arrays.equals(metadata.get(HISTORY_KEY), encodeHistoryId())) {
+      return state;
+    }
+    PlacementState.Builder restored = state.toBuilder();
+    restored.retiredNodes.replaceAll(
+        retired -> new PlacementState.RetiredNode(retired.node(), false));
+    return restored.build();
   }
 }

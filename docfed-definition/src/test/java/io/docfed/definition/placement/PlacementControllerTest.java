@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementControllerTest {
   private static final NodeHealth CURRENT = new NodeHealth(Condition.CURRENT, "", 0, 60_000);
@@ -103,6 +105,33 @@ class PlacementControllerTest {
   }
 
   @Test
+  void deadMediatorIsReplacedOnAHostWithoutOne() {
+    nodes.add(new Node("mediator-1", Role.MEDIATOR, null, 0, "front", 2));
+    placement = createRequests().joinHost(createHost("front", "east", Role.MEDIATOR));
+    placement = createRequests().joinHost(createHost("spare", "west", Role.MEDIATOR));
+    healthByNode.put("mediator-1", DEAD);
+    runRound();
+    assertThat(placement.moves())
+        .extracting(Move::describe)
+        .containsExactly("replace mediator-1 on front by mediator-10 on spare (repair)");
+  }
+
+  @Test
+  void logThatLacksCommitsOfAMemberCausesNoRepairAndNoDeletion() {
+    PlacementState.Builder next = placement.toBuilder();
+    next.retiredNodes.add(new PlacementState.RetiredNode(createNode("bank.r1", "c"), false));
+    placement = next.build();
+    healthByNode.put("shop", DEAD);
+    healthByNode.put("shop.r1", new NodeHealth(Condition.DIVERGED, "", 0, 0));
+    assertThat(runRound().problems())
+        .singleElement()
+        .asString()
+        .startsWith("shop.r1 has commits that the commit log lacks");
+    assertThat(placement.moves()).isEmpty();
+    assertThat(placement.retiredNodes()).singleElement().matches(retired -> !retired.deletable());
+  }
+
+  @Test
   void learnerAvoidsTheNameOfALeftoverDirectory() {
     directoryNames.add("shop.r10");
     assertThat(createRequests().addReplica("shop", "c").listLearners())
@@ -130,6 +159,31 @@ class PlacementControllerTest {
     nodes.remove(dead);
     runRound();
     assertThat(placement.listRetiredNodes()).containsExactly(dead);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"commit-log-east", "commit-log-west"})
+  void logMemberThatDiesDuringAnotherMoveTakesOverItsLearner(String removedName) {
+    for (String site : List.of("east", "west", "north")) {
+      placement = createRequests().joinHost(createHost("log-" + site, site, Role.COMMIT_LOG));
+      nodes.add(new Node("commit-log-" + site, Role.COMMIT_LOG, null, 0, "log-" + site, 2));
+    }
+    placement = createRequests().joinHost(createHost("spare", "east", Role.COMMIT_LOG));
+    placement = createRequests().moveReplica("commit-log-east", "spare");
+    healthByNode.put("commit-log-10", CURRENT);
+    runRound();
+    healthByNode.put("commit-log-west", DEAD);
+    runRound();
+    assertThat(placement.moves())
+        .extracting(Move::describe)
+        .containsExactly("replace commit-log-west on log-west by commit-log-10 on spare (repair)");
+
+    // The leader may still complete the first request.
+    nodes.add(placement.listLearners().getFirst());
+    nodes.removeIf(node -> node.name().equals(removedName));
+    runRound();
+    assertThat(placement.listRetiredNodes()).extracting(Node::name).containsExactly(removedName);
+    assertThat(placement.listLearners()).extracting(Node::name).doesNotContain("commit-log-10");
   }
 
   @Test

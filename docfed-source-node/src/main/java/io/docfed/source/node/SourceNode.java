@@ -19,6 +19,7 @@ import io.docfed.source.node.baseline.PartitionCheck;
 import io.docfed.source.node.baseline.PartitionValidator;
 import io.docfed.source.node.definition.DatabaseTransition;
 import io.docfed.source.node.definition.MappingCheck;
+import io.docfed.source.node.definition.MissedMappings;
 import io.docfed.source.node.definition.SourceHistory;
 import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.lifecycle.NodeState;
@@ -105,7 +106,9 @@ public final class SourceNode implements AutoCloseable {
                     state.getHistory().earlierDefinitions().values(),
                     SourceDefinition.of(federation.getSchema(), shard.source())));
     if (!state.isProposed()) {
-      storage.setOpenCheck(() -> mappingCheck.checkMapping(context.lifetime()));
+      MissedMappings missed =
+          new MissedMappings(federation.getSchema(), shard, directory, log, state.getHistory());
+      storage.setOpenCheck(() -> mappingCheck.checkMapping(missed, context.lifetime()));
     }
     transition = new DatabaseTransition(context, externalRows.commits());
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
+import io.docfed.benchmark.driver.ClientTrust;
 import io.docfed.cli.Main;
 import io.docfed.cli.node.PlacementFile;
 import io.docfed.systemtests.fixture.ApiClient;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 
 /**
  * Takes a planned cluster through its operations under checked traffic, with one network namespace
@@ -54,9 +56,11 @@ final class PlacementRun {
   public static void main(String[] arguments) throws Exception {
     PlacementRun run = new PlacementRun(Path.of(arguments[0]));
     run.startCluster();
+    SSLContext.setDefault(
+        ClientTrust.createSslContext(List.of(run.client.resolve("authority.pem"))));
     ApiClient mediator =
         new ApiClient(
-            URI.create("http://" + EAST + ":7400"),
+            URI.create("https://" + EAST + ":7400"),
             Files.readString(run.client.resolve("admin.token")).strip());
     CheckedWorkload.runDuring(
         mediator,
@@ -99,12 +103,11 @@ final class PlacementRun {
             "--output",
             client.getParent())
         .requireSuccess();
-    // The nodes use TLS. The workload's clients give a handshake 1 s, which a cold mediator can
-    // exceed.
+
     for (Path path : List.of(client, getDirectory(EAST), getDirectory(WEST), getDirectory(NORTH))) {
       Files.writeString(
           path.resolve("cluster.yaml"),
-          "mediator: {allow_plaintext: true, warm_up_ms: 0, drain_grace_ms: 0}\n",
+          "mediator: { warm_up_ms: 0, drain_grace_ms: 0}\n",
           StandardOpenOption.APPEND);
     }
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -157,8 +160,12 @@ final class PlacementRun {
         "a replica is being replaced",
         () -> !PlacementFile.read(getDirectory(EAST)).learners().isEmpty());
     String controller = fetchHosts().get("controller").asText();
-    killProcess(getDirectory(controller).resolve("run/host.agent.pid"));
-    startMachine(controller);
+    Path agentPidFile = getDirectory(controller).resolve("run/host.agent.pid");
+    String agentPid = Files.readString(agentPidFile);
+    killProcess(agentPidFile);
+    Polling.waitUntil(
+        "the watchdog has restarted the agent",
+        () -> !Files.readString(agentPidFile).equals(agentPid));
     Polling.waitUntil(
         "all its nodes are replaced",
         () ->

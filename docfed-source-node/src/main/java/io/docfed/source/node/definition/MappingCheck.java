@@ -12,6 +12,7 @@ import io.docfed.source.node.migration.UnrecordedMappings;
 import io.docfed.source.wire.SourceDefinition;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,15 @@ public final class MappingCheck {
    * Throws a ConfigException unless the mapping gives the rows that the database was written with.
    */
   public Remapping checkMapping(Deadline deadline) {
+    return checkMapping(() -> false, deadline);
+  }
+
+  /** Before it refuses, compares again after the amendments that the database has missed. */
+  public Remapping checkMapping(MissedMappings missed, Deadline deadline) {
+    return checkMapping(() -> missed.tryReplay(deadline), deadline);
+  }
+
+  private Remapping checkMapping(BooleanSupplier replay, Deadline deadline) {
     if (refusal != null && !refusalExpiry.isExpired()) {
       throw refusal;
     }
@@ -69,6 +79,9 @@ public final class MappingCheck {
       change.checkKeepsValues();
       return change.toRemapping();
     } catch (ConfigException e) {
+      if (replay.getAsBoolean()) {
+        return checkMapping(deadline);
+      }
       refusal = e;
       refusalExpiry =
           Deadline.after(

@@ -90,7 +90,7 @@ public final class ReplacedRows {
     return replacesRows(shard, commit);
   }
 
-  private static boolean replacesRows(Shard shard, Commit commit) {
+  public static boolean replacesRows(Shard shard, Commit commit) {
     return RebaselineManifest.find(commit) != null || ForcedAdoptions.findFence(shard, commit) != 0;
   }
 
