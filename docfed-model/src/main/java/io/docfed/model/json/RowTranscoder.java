@@ -1,5 +1,8 @@
 package io.docfed.model.json;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.google.common.annotations.VisibleForTesting;
 import static io.docfed.model.json.DigitWords.WORDS;
 
 import io.docfed.model.io.ByteReader;
@@ -12,12 +15,13 @@ import java.util.List;
 /**
  * Copies rows from the encoding of {@link io.docfed.model.value.RowCodec} to JSON members, without
  * an object for a row or a value. This is most of the work of writing an answer, so keys and
- * strings move eight bytes at a time. Immutable.
+ * strings move eight bytes at a time, and frequent lists of fields get code of their own.
+ * Thread-safe.
  */
 public final class RowTranscoder {
 
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
+  /** Generating and compiling the code costs about as much as this many rows do without it. */
+  private static final int MIN_COMPILED_ROW_COUNT = 20_000;
 
   /** A prefix of up to this many words is copied without a loop. */
   private static final int MIN_PREFIX_WORD_COUNT = 3;
@@ -27,8 +31,12 @@ public final class RowTranscoder {
   /** Bounds a row's output, apart from the characters of its strings. */
   private final int maxFixedBytes;
 
+  private final int maxCompiledBytes;
+  private final AtomicInteger uncompiledRowCount = new AtomicInteger();
+  private volatile @Nullable CompiledRow compiled;
+
   /** A field, and the separator and key before its value, padded to whole words. */
-  private record Member(
+  record Member(
       DataType type,
       boolean isText,
       boolean isExactNumeric,
@@ -69,10 +77,41 @@ public final class RowTranscoder {
             .mapToInt(
                 member -> member.prefixWords().length * Long.BYTES + JsonValues.MAX_NUMBER_BYTES)
             .sum();
+    maxCompiledBytes = maxFixedBytes + members.length * CompiledRow.MAX_TEXT_BYTES;
   }
 
   /** Consumes one row and writes its members, without a closing brace. */
   public void transcode(ByteReader input, ByteWriter output, boolean numbersAsStrings) {
+    CompiledRow row = compiled;
+    if (row == null) {
+      countRow();
+    } else if (!numbersAsStrings) {
+      int offset = input.getPosition();
+      long ends =
+          row.transcodeRow(
+              input.getArray(), offset, output.reserve(maxCompiledBytes), output.size());
+      if (ends != CompiledRow.DECLINED) {
+        input.skip((int) (ends >>> Integer.SIZE) - offset);
+        output.setSize((int) ends);
+        return;
+      }
+    }
+    interpretRow(input, output, numbersAsStrings);
+  }
+
+  private void countRow() {
+    if (uncompiledRowCount.get() < MIN_COMPILED_ROW_COUNT
+        && uncompiledRowCount.incrementAndGet() == MIN_COMPILED_ROW_COUNT) {
+      compile();
+    }
+  }
+
+  @VisibleForTesting
+  void compile() {
+    compiled = RowCompiler.tryCompile(List.of(members));
+  }
+
+  private void interpretRow(ByteReader input, ByteWriter output, boolean numbersAsStrings) {
     byte[] target = output.reserve(maxFixedBytes);
     int position = output.size();
     for (Member member : members) {
@@ -126,41 +165,13 @@ public final class RowTranscoder {
    * array is too short.
    */
   private int tryCopyString(ByteReader input, int length, byte[] target, int start) {
-    byte[] source = input.getArray();
-    int offset = input.getPosition();
-    // The last word reaches past the string.
-    if (length > source.length - offset - Long.BYTES
-        || length > target.length - start - maxFixedBytes) {
-      return -1;
+    int end =
+        length > target.length - start - maxFixedBytes
+            ? -1
+            : CompiledRow.tryCopyText(input.getArray(), input.getPosition(), length, target, start);
+    if (end >= 0) {
+      input.skip(length);
     }
-    long escapedBytes = 0;
-    int copiedCount = 0;
-    // The condition keeps the compiler from unrolling a loop that runs only a few times.
-    for (; (length - copiedCount) >>> 3 != 0; copiedCount += Long.BYTES) {
-      long word = (long) WORDS.get(source, offset + copiedCount);
-      WORDS.set(target, start + 1 + copiedCount, word);
-      escapedBytes |= findEscapedBytes(word);
-    }
-    long word = (long) WORDS.get(source, offset + copiedCount);
-    WORDS.set(target, start + 1 + copiedCount, word);
-    escapedBytes |= findEscapedBytes(word) & ((1L << (Byte.SIZE * (length - copiedCount))) - 1);
-    if (escapedBytes != 0) {
-      return -1;
-    }
-    input.skip(length);
-    target[start] = '"';
-    target[start + 1 + length] = '"';
-    return start + length + 2;
-  }
-
-  /** Returns a word whose lowest set bit is in the first control character, quote or backslash. */
-  private static long findEscapedBytes(long word) {
-    return findBytesBelow(word, ' ')
-        | findBytesBelow(word ^ (LOW_BITS * '"'), 1)
-        | findBytesBelow(word ^ (LOW_BITS * '\\'), 1);
-  }
-
-  private static long findBytesBelow(long word, int limit) {
-    return (word - LOW_BITS * limit) & ~word & HIGH_BITS;
+    return end;
   }
 }
