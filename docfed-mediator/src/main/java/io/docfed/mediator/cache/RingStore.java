@@ -1,5 +1,7 @@
 package io.docfed.mediator.cache;
 
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.lang.invoke.VarHandle;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A lossy map from hashes to bytes, outside the heap so that no collection copies it. New values
- * overwrite the oldest, and a value that is read in the older half moves to the front. Memory is
+ * overwrite the oldest, and one that is read in the older half moves to the front. Readers take no lock. Memory is
  * allocated as it fills. Thread-safe.
  */
 public final class RingStore {
@@ -21,6 +23,10 @@ public final class RingStore {
   private static final int MAX_SEGMENT_BYTES = 512 << 10;
   private static final int MIN_SEGMENT_COUNT = 4;
   private static final int BYTES_PER_SLOT = 512;
+
+  /** A value follows its length, and the length of the part that moves to the front. */
+  private static final int PREFIX_BYTES = 2 * Integer.BYTES;
+
   private static final int SLOTS_PER_BUCKET = 4;
 
   /** A slot is a position in the ring, followed by this many bits of the hash. */
@@ -49,7 +55,7 @@ public final class RingStore {
 
   /** A larger value is not stored. */
   public int getMaxValueBytes() {
-    return segmentBytes / 8;
+    return segmentBytes / 4;
   }
 
   /** Returns the last value of this hash or, rarely, of another. The caller compares its key. */
@@ -57,9 +63,32 @@ public final class RingStore {
     return getStripe(hash).findValue(hash);
   }
 
-  public void putValue(long hash, byte[] value) {
-    if (value.length < getMaxValueBytes()) {
-      getStripe(hash).putValue(hash, value);
+  /**
+   * Stores the first length bytes of the array.
+   *
+   * @param movedLength the value is cut to this length when it moves to the front
+   */
+  public void putValue(long hash, byte[] array, int length, int movedLength) {
+    if (length < getMaxValueBytes()) {
+      getStripe(hash).putValue(hash, array, length, movedLength);
+    }
+  }
+
+  /**
+   * Loads the slots of the hashes into the processor's cache, and then the starts of their values.
+   * The loads of each pass overlap, whereas those of successive lookups would wait for each other.
+   */
+  public void prefetchValues(long[] hashes) {
+    long sum = 0;
+    for (long hash : hashes) {
+      sum += getStripe(hash).loadBucket(hash);
+    }
+    for (long hash : hashes) {
+      sum += getStripe(hash).loadLength(hash);
+    }
+    if (sum == Long.MIN_VALUE) {
+      // A use of the sum keeps the compiler from removing the loads.
+      Thread.onSpinWait();
     }
   }
 
@@ -81,64 +110,118 @@ public final class RingStore {
     return stripes.get((int) (hash >>> (Long.SIZE - STRIPE_BITS)));
   }
 
-  /** Positions only grow, so one that is a whole ring behind the end has been overwritten. */
+  /**
+   * Positions only grow, so one that is a whole ring behind the end has been overwritten. A writer
+   * advances the end before it overwrites anything, and a reader tests it after its copy.
+   */
   private final class Stripe {
+    /** An element is written before the first slot that refers to it. */
     private @Nullable ByteBuffer[] segments = {};
-    private long[] slots = {};
-    private long endPosition;
 
-    synchronized byte @Nullable [] findValue(long hash) {
-      long slot = slots.length == 0 ? 0 : slots[findSlotIndex(hash)];
-      long position = slot >>> TAG_BITS;
-      long ageBytes = endPosition - position;
-      if (slot == 0 || !hasTag(slot, hash) || ageBytes > getRingBytes()) {
+    private volatile AtomicLongArray slots = new AtomicLongArray(SLOTS_PER_BUCKET);
+    private volatile long endPosition;
+
+    long loadBucket(long hash) {
+      AtomicLongArray current = slots;
+      return current.getPlain(getBucketStart(current, hash));
+    }
+
+    int loadLength(long hash) {
+      long position = findPosition(hash);
+      return position == 0 ? 0 : getSegment(position).getInt(getOffset(position));
+    }
+
+    byte @Nullable [] findValue(long hash) {
+      long position = findPosition(hash);
+      if (position == 0) {
         return null;
       }
-      ByteBuffer segment = requireNonNull(segments[getSegmentIndex(position)]);
-      int offset = (int) (position % segmentBytes);
-      byte[] value = new byte[segment.getInt(offset)];
-      segment.get(offset + Integer.BYTES, value);
-      if (ageBytes > getRingBytes() / 2) {
-        putValue(hash, value);
+      ByteBuffer segment = getSegment(position);
+      int offset = getOffset(position);
+      int length = segment.getInt(offset);
+      int movedLength = segment.getInt(offset + Integer.BYTES);
+      if (isOverwritten(position)) {
+        return null;
+      }
+      byte[] value = new byte[length];
+      segment.get(offset + PREFIX_BYTES, value);
+      if (isOverwritten(position)) {
+        return null;
+      }
+      if (endPosition - position > getRingBytes() / 2) {
+        moveValue(hash, position, value, movedLength);
       }
       return value;
     }
 
-    synchronized void putValue(long hash, byte[] value) {
-      if (slots.length == 0) {
+    private boolean isOverwritten(long position) {
+      VarHandle.loadLoadFence();
+      return endPosition - position > getRingBytes();
+    }
+
+    /** Does nothing if another thread has moved or replaced the value. */
+    private synchronized void moveValue(long hash, long position, byte[] value, int length) {
+      if (findPosition(hash) == position) {
+        putValue(hash, value, length, length);
+      }
+    }
+
+    synchronized void putValue(long hash, byte[] array, int length, int movedLength) {
+      if (segments.length == 0) {
         segments = new ByteBuffer[segmentCount];
         int bucketCount = (int) Math.ceilDiv(getRingBytes(), BYTES_PER_SLOT * SLOTS_PER_BUCKET);
-        slots = new long[bucketCount * SLOTS_PER_BUCKET];
+        slots = new AtomicLongArray(bucketCount * SLOTS_PER_BUCKET);
         // An empty slot is 0, so no value has that position.
         endPosition = 1;
       }
-      int offset = (int) (endPosition % segmentBytes);
-      if (offset + Integer.BYTES + value.length > segmentBytes) {
-        endPosition += segmentBytes - offset;
-        offset = 0;
+      long position = endPosition;
+      if (getOffset(position) + PREFIX_BYTES + length > segmentBytes) {
+        position += segmentBytes - getOffset(position);
       }
-      ByteBuffer segment = segments[getSegmentIndex(endPosition)];
-      if (segment == null) {
-        segment = ByteBuffer.allocateDirect(segmentBytes);
-        segments[getSegmentIndex(endPosition)] = segment;
+      if (segments[getSegmentIndex(position)] == null) {
+        segments[getSegmentIndex(position)] = ByteBuffer.allocateDirect(segmentBytes);
       }
-      segment.putInt(offset, value.length).put(offset + Integer.BYTES, value);
-      slots[findSlotIndex(hash)] = endPosition << TAG_BITS | (hash & TAG_MASK);
-      endPosition += Integer.BYTES + value.length;
+      endPosition = position + PREFIX_BYTES + length;
+      VarHandle.storeStoreFence();
+      int offset = getOffset(position);
+      getSegment(position)
+          .putInt(offset, length)
+          .putInt(offset + Integer.BYTES, movedLength)
+          .put(offset + PREFIX_BYTES, array, 0, length);
+      slots.setRelease(findSlotIndex(slots, hash), position << TAG_BITS | (hash & TAG_MASK));
+    }
+
+    /** Returns 0 if the hash has no slot. */
+    private long findPosition(long hash) {
+      AtomicLongArray current = slots;
+      long slot = current.getAcquire(findSlotIndex(current, hash));
+      return hasTag(slot, hash) ? slot >>> TAG_BITS : 0;
     }
 
     /** Returns the bucket's slot with the hash's tag, or else its oldest. */
-    private int findSlotIndex(long hash) {
-      int start =
-          (int) ((hash >>> TAG_BITS) % (slots.length / SLOTS_PER_BUCKET)) * SLOTS_PER_BUCKET;
+    private static int findSlotIndex(AtomicLongArray slots, long hash) {
+      int start = getBucketStart(slots, hash);
       int oldestIndex = start;
       for (int index = start; index < start + SLOTS_PER_BUCKET; index++) {
-        if (slots[index] != 0 && hasTag(slots[index], hash)) {
+        long slot = slots.getPlain(index);
+        if (slot != 0 && hasTag(slot, hash)) {
           return index;
         }
-        oldestIndex = slots[index] < slots[oldestIndex] ? index : oldestIndex;
+        oldestIndex = slot < slots.getPlain(oldestIndex) ? index : oldestIndex;
       }
       return oldestIndex;
+    }
+
+    private static int getBucketStart(AtomicLongArray slots, long hash) {
+      return (int) ((hash >>> TAG_BITS) % (slots.length() / SLOTS_PER_BUCKET)) * SLOTS_PER_BUCKET;
+    }
+
+    private ByteBuffer getSegment(long position) {
+      return requireNonNull(segments[getSegmentIndex(position)]);
+    }
+
+    private int getOffset(long position) {
+      return (int) (position % segmentBytes);
     }
 
     private static boolean hasTag(long slot, long hash) {

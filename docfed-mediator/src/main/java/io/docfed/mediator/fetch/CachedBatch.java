@@ -5,7 +5,6 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import io.docfed.model.subquery.FetchResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +51,15 @@ final class CachedBatch {
   IdList readDocuments(List<TargetFetch> calledTargets, long maxBytes) {
     int hitCount = 0;
     boolean isUsable = layout.hasRecentFetch();
+    if (isUsable) {
+      layout.prefetchEntries(ids);
+    }
     for (int index = 0; isUsable && index < ids.size() && byteCount < maxBytes; index++) {
       DocumentId id = ids.get(index);
-      FetchResult rows = layout.findRows(id, runner.getSnapshot().number());
-      if (rows != null && areShardsReachable(calledTargets, id)) {
-        partsByIndex[index] = layout.createParts(runner, plan, rows);
-        byteCount += rows.getArray().length;
+      CacheEntry entry = layout.findEntry(id, runner.getSnapshot().number());
+      if (entry != null && areShardsReachable(calledTargets, id)) {
+        partsByIndex[index] = layout.createParts(runner, plan, entry);
+        byteCount += entry.getByteCount();
         hitCount++;
       }
     }

@@ -1,5 +1,6 @@
 package io.docfed.mediator.fetch;
 
+import java.util.Arrays;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.docfed.mediator.cache.ChangeIndex;
@@ -12,7 +13,6 @@ import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteReader;
-import io.docfed.model.io.ByteWriter;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
@@ -114,7 +114,7 @@ public final class DocumentCache {
     store.recordLookups(hitCount, missCount);
   }
 
-  /** The entries of one projection. Each is the layout's id, a snapshot and a fetch's result. */
+  /** The entries of one projection. */
   final class Layout {
     private final long layoutId = LAST_LAYOUT_ID.incrementAndGet();
     private final List<RowProjection> projections;
@@ -149,23 +149,28 @@ public final class DocumentCache {
       lastFetchNanos = System.nanoTime();
     }
 
-    /** Returns the document's rows at the snapshot, or null. */
-    @Nullable FetchResult findRows(DocumentId id, long snapshot) {
-      byte[] entry = store.findValue(hashKey(id));
-      if (entry == null) {
-        return null;
-      }
-      ByteReader input = new ByteReader(entry);
-      if (input.readVarLong() != layoutId
-          || !changes.isUnchanged(id, input.readVarLong(), snapshot)) {
-        return null;
-      }
-      FetchResult rows = FetchResult.read(input);
-      return rows.getIds().getFirst().equals(id) ? rows : null;
+    /** Makes the lookups of the ids that follow faster. */
+    void prefetchEntries(IdList ids) {
+      long[] hashes = new long[ids.size()];
+      Arrays.setAll(hashes, index -> hashKey(ids.get(index)));
+      store.prefetchValues(hashes);
     }
 
-    FetchedParts createParts(SubqueryRunner runner, FetchPlan plan, FetchResult rows) {
+    /** Returns an entry with the document's rows at the snapshot, or null. */
+    @Nullable CacheEntry findEntry(DocumentId id, long snapshot) {
+      CacheEntry entry = CacheEntry.find(store, hashKey(id));
+      return entry != null
+              && entry.getLayoutId() == layoutId
+              && entry.getRows().getIds().getFirst().equals(id)
+              && changes.isUnchanged(id, entry.getSnapshot(), snapshot)
+          ? entry
+          : null;
+    }
+
+    FetchedParts createParts(SubqueryRunner runner, FetchPlan plan, CacheEntry entry) {
+      FetchResult rows = entry.getRows();
       FetchedParts parts = new FetchedParts(runner, plan);
+      parts.setCacheEntry(entry);
       for (FetchPlan.Part part : plan.parts()) {
         int index = part.index();
         if (rows.getTotalCount(0, index) > 0) {
@@ -179,7 +184,7 @@ public final class DocumentCache {
     /** Does nothing unless the document exists, and all its projected rows have been fetched. */
     void putRows(DocumentId id, long snapshot, FetchedParts parts) {
       int byteCount = countCompleteBytes(parts);
-      if (byteCount < 0 || byteCount >= store.getMaxValueBytes()) {
+      if (byteCount < 0 || byteCount >= store.getMaxValueBytes() / 2) {
         return;
       }
       FetchResult.Builder rows =
@@ -196,11 +201,7 @@ public final class DocumentCache {
           rows.endBlock(block.getRowCount(), block.getTotalCount());
         }
       }
-      ByteWriter entry = new ByteWriter(byteCount + 128);
-      entry.writeVarLong(layoutId);
-      entry.writeVarLong(snapshot);
-      rows.build().write(entry);
-      store.putValue(hashKey(id), entry.toByteArray());
+      CacheEntry.put(store, hashKey(id), layoutId, snapshot, rows.build());
     }
 
     /** Returns -1 if a part is missing, is continued in a further call, or needs a merge. */

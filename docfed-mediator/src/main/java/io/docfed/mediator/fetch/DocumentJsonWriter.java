@@ -112,6 +112,21 @@ final class DocumentJsonWriter {
 
   void writeCollection(
       FetchedParts parts, FetchPlan.Part part, JsonSink sink, boolean numbersAsStrings) {
+    CacheEntry entry = numbersAsStrings ? null : parts.findCacheEntry();
+    if (entry != null
+        && entry.tryWriteJson(
+            parts.plan(),
+            part,
+            sink.getBuffer(),
+            (collection, json) -> transcodeCollection(parts, collection, json, false))) {
+      sink.flushIfFull();
+    } else {
+      transcodeCollection(parts, part, sink, numbersAsStrings);
+    }
+  }
+
+  private static void transcodeCollection(
+      FetchedParts parts, FetchPlan.Part part, JsonSink sink, boolean numbersAsStrings) {
     ByteWriter output = sink.getBuffer();
     if (!parts.getMissingSources(part).isEmpty()) {
       JsonValues.writeNull(output);

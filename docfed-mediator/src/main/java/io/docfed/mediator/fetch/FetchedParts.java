@@ -27,6 +27,7 @@ final class FetchedParts {
   private final FetchPlan plan;
   private final List<List<RowBlock>> blocksByPart;
   private Map<Integer, List<Source>> missingSourcesByPart = Map.of();
+  private @Nullable CacheEntry cacheEntry;
 
   FetchedParts(SubqueryRunner runner, FetchPlan plan) {
     this.runner = runner;
@@ -40,6 +41,15 @@ final class FetchedParts {
 
   FetchPlan plan() {
     return plan;
+  }
+
+  /** Names the entry that all the blocks come from. */
+  void setCacheEntry(CacheEntry entry) {
+    cacheEntry = entry;
+  }
+
+  @Nullable CacheEntry findCacheEntry() {
+    return cacheEntry;
   }
 
   void addBlock(FetchPlan.Part part, RowBlock block) {
