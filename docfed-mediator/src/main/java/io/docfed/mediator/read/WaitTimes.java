@@ -1,8 +1,6 @@
 package io.docfed.mediator.read;
 
-import java.util.LinkedHashMap;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +16,10 @@ public final class WaitTimes {
     AUDIT;
 
     private final String label = name().toLowerCase(Locale.ROOT);
+
+    public String getLabel() {
+      return label;
+    }
   }
 
   private static final Cause[] CAUSES = Cause.values();
@@ -41,13 +43,8 @@ public final class WaitTimes {
     }
   }
 
-  /** Returns the milliseconds of each cause, by its name in lower case. */
-  public synchronized Map<String, Double> getMillisByCause() {
-    Map<String, Double> millisByCause = new LinkedHashMap<>();
-    for (Cause cause : CAUSES) {
-      millisByCause.put(cause.label, Math.round(totalNanos[cause.ordinal()] / 1e3) / 1e3);
-    }
-    return millisByCause;
+  public synchronized long getTotalNanos(Cause cause) {
+    return totalNanos[cause.ordinal()];
   }
 
   /** Returns the shard that ended the longest wait, or null if the request waited for none. */

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public record TimestampText(
     LocalDateTime localTime, BigDecimal fraction, @Nullable ZoneOffset offset) {
   private static final int MICROSECOND_DIGITS = 6;
+
+  /** What programs send, possibly without the zone or the time. It is read without SYNTAX. */
+  private static final String COMMON_FORM = "0000-00-00T00:00:00Z";
+
+  private static final int DATE_LENGTH = COMMON_FORM.indexOf('T');
   private static final Pattern SYNTAX =
       Pattern.compile(
           "(?<year>\\d{4})(?:[-/.](?<month>\\d\\d?)[-/.](?<day>\\d\\d?)"
@@ -36,6 +41,9 @@ public record TimestampText(
    * @throws java.time.DateTimeException if a field is out of range
    */
   public static @Nullable TimestampText parse(String text) {
+    if (hasCommonForm(text)) {
+      return parseCommonForm(text);
+    }
     Matcher match = SYNTAX.matcher(text);
     if (!match.matches() || getNumber(match, "year") == 0) {
       return null;
@@ -52,6 +60,38 @@ public record TimestampText(
             getNumber(match, "hour"), getNumber(match, "minute"), getNumber(match, "second")),
         fraction == null ? BigDecimal.ZERO : new BigDecimal("0." + fraction),
         offset == null ? null : ZoneOffset.of(offset));
+  }
+
+  private static boolean hasCommonForm(String text) {
+    int length = text.length();
+    if (length != DATE_LENGTH && length != COMMON_FORM.length() - 1 && length != COMMON_FORM.length()) {
+      return false;
+    }
+    for (int index = 0; index < length; index++) {
+      char actual = text.charAt(index);
+      char expected = COMMON_FORM.charAt(index);
+      if (expected == '0'
+          ? actual < '0' || actual > '9'
+          : actual != expected && (expected != 'T' || actual != ' ')) {
+        return false;
+      }
+    }
+    return !text.startsWith("0000");
+  }
+
+  private static TimestampText parseCommonForm(String text) {
+    LocalDate date =
+        LocalDate.of(100 * getPair(text, 0) + getPair(text, 2), getPair(text, 5), getPair(text, 8));
+    return new TimestampText(
+        text.length() == DATE_LENGTH
+            ? date.atStartOfDay()
+            : date.atTime(getPair(text, 11), getPair(text, 14), getPair(text, 17)),
+        BigDecimal.ZERO,
+        text.length() == COMMON_FORM.length() ? ZoneOffset.UTC : null);
+  }
+
+  private static int getPair(String digits, int start) {
+    return 10 * (digits.charAt(start) - '0') + digits.charAt(start + 1) - '0';
   }
 
   /** Returns whether {@link #toUtc} rounds the fraction. */

@@ -1,5 +1,6 @@
 package io.docfed.server.api;
 
+import io.docfed.server.json.MemberWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,7 +36,6 @@ import io.docfed.server.spreadsheet.ResultWorkbook;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -143,12 +143,17 @@ public final class QueryEndpoints {
       summary = result.getSummary();
     }
     exchange.request().recordResult(workbook.getRowCount(), summary.snapshot());
-    ObjectNode description =
-        describeOutcome(exchange, summary)
-            .put("row_count", workbook.getRowCount())
-            .put("truncated_row_count", workbook.getTruncatedRowCount());
-    description.putObject("stats").put("elapsed_ms", getElapsedMillis(exchange));
-    exchange.setHeader("docfed-summary", description.toString());
+    ByteWriter text = new ByteWriter();
+    MemberWriter description = new MemberWriter(text, '{');
+    writeOutcome(description, exchange, summary);
+    description
+        .addLong("row_count", workbook.getRowCount())
+        .addLong("truncated_row_count", workbook.getTruncatedRowCount())
+        .beginObject("stats")
+        .addMillis("elapsed_ms", exchange.request().getElapsedNanos())
+        .endObject();
+    description.endObject();
+    exchange.setHeader("docfed-summary", new String(text.toByteArray(), UTF_8));
     exchange.setHeader(HttpHeaderNames.CONTENT_TYPE, XLSX_TYPE);
     workbook.writeTo(exchange.asOutputStream());
   }
@@ -253,56 +258,53 @@ public final class QueryEndpoints {
   /** Ends the array of rows, and the body. */
   private static void writeSummary(
       Exchange exchange, QuerySummary summary, @Nullable List<ResultColumn> columns) {
-    ObjectNode trailer =
-        describeOutcome(exchange, summary).put("next_cursor", summary.nextCursor());
+    exchange.getBuffer().writeByte(']');
+    // These members continue the object that holds the rows.
+    MemberWriter trailer = new MemberWriter(exchange.getBuffer(), ',');
+    writeOutcome(trailer, exchange, summary);
+    trailer.addString("next_cursor", summary.nextCursor());
     if (columns != null) {
-      describeColumns(trailer.putArray("columns"), columns);
+      trailer.addValue("columns", describeColumns(columns));
     }
     if (summary.plan() != null) {
-      trailer.putPOJO("plan", summary.plan());
+      trailer.addValue("plan", summary.plan());
     }
-    ObjectNode stats =
+    MemberWriter stats =
         trailer
-            .putObject("stats")
-            .put("elapsed_ms", getElapsedMillis(exchange))
-            .put("subquery_count", summary.stats().subqueryCount())
-            .put("bytes_from_sources", summary.stats().bytesFromSources())
-            .putPOJO("sources_contacted", summary.stats().sourcesContacted());
+            .beginObject("stats")
+            .addMillis("elapsed_ms", exchange.request().getElapsedNanos())
+            .addLong("subquery_count", summary.stats().subqueryCount())
+            .addLong("bytes_from_sources", summary.stats().bytesFromSources())
+            .addStrings("sources_contacted", summary.stats().sourcesContacted());
     WaitTimes waitTimes = summary.stats().waitTimes();
     if (waitTimes != null) {
-      waitTimes.getMillisByCause().forEach(stats.putObject("waits_ms")::put);
-      stats.put("slowest_shard", waitTimes.findSlowestShardName());
+      MemberWriter waits = stats.beginObject("waits_ms");
+      for (WaitTimes.Cause cause : WaitTimes.Cause.values()) {
+        waits.addMillis(cause.getLabel(), waitTimes.getTotalNanos(cause));
+      }
+      waits.endObject();
+      stats.addString("slowest_shard", waitTimes.findSlowestShardName());
     }
-    byte[] encoded = Json.encode(trailer);
-    // The trailer's fields continue the object that holds the rows.
-    encoded[0] = ',';
-    exchange.getBuffer().writeByte(']');
-    exchange.getBuffer().writeBytes(encoded);
+    stats.endObject();
+    trailer.endObject();
   }
 
-  private static ObjectNode describeOutcome(Exchange exchange, QuerySummary summary) {
-    ObjectNode description =
-        Json.createObject()
-            .put("snapshot", summary.snapshot())
-            .put("complete", summary.isComplete())
-            .putPOJO("unreachable_sources", summary.unreachableSources());
+  private static void writeOutcome(MemberWriter output, Exchange exchange, QuerySummary summary) {
+    output
+        .addLong("snapshot", summary.snapshot())
+        .addBoolean("complete", summary.isComplete())
+        .addStrings("unreachable_sources", summary.unreachableSources());
     if (!summary.unversionedSources().isEmpty()) {
-      description.putPOJO("unversioned_sources", summary.unversionedSources());
+      output.addStrings("unversioned_sources", summary.unversionedSources());
     }
-    exchange
-        .request()
-        .getFreshnessBySource()
-        .forEach(
-            (source, time) ->
-                description.withObjectProperty("fresh_as_of").put(source, time.toString()));
-    return description;
+    Map<String, Instant> timesBySource = exchange.request().getFreshnessBySource();
+    if (!timesBySource.isEmpty()) {
+      output.addValue("fresh_as_of", timesBySource);
+    }
   }
 
-  private static BigDecimal getElapsedMillis(Exchange exchange) {
-    return BigDecimal.valueOf(exchange.request().getElapsedNanos() / 1000, 3);
-  }
-
-  private static void describeColumns(ArrayNode output, List<ResultColumn> columns) {
+  private static ArrayNode describeColumns(List<ResultColumn> columns) {
+    ArrayNode output = Json.MAPPER.createArrayNode();
     List<String> keys = ResultColumn.toJsonKeys(columns.stream().map(ResultColumn::name).toList());
     for (int i = 0; i < keys.size(); i++) {
       DataType type = columns.get(i).type();
@@ -311,6 +313,7 @@ public final class QueryEndpoints {
           .put("name", keys.get(i))
           .put("type", type == null ? null : type.toString());
     }
+    return output;
   }
 
   private void getDocument(Exchange exchange) {

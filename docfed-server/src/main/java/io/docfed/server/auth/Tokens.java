@@ -36,6 +36,10 @@ public final class Tokens {
 
   /** Replaces each token by its id, and removes JWTs and the value of {@code access_token}. */
   public static String redactUri(String uri) {
+    // Each pattern needs an underscore or the start of a JWT.
+    if (uri.indexOf('_') < 0 && !uri.contains("eyJ")) {
+      return uri;
+    }
     return TOKEN
         .matcher(FOREIGN_TOKEN.matcher(uri).replaceAll("[redacted]"))
         .replaceAll(token -> "[token " + resolveId(token.group()) + "]");

@@ -1,5 +1,6 @@
 package io.docfed.server.http;
 
+import java.util.function.Supplier;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.base.Ascii;
@@ -27,6 +28,11 @@ abstract sealed class ContentEncoder implements AutoCloseable {
   private static final int EXPECTED_RATIO = 4;
   private static final int MIN_WRITABLE_BYTES = 4096;
 
+  /** Most requests repeat the header of the previous one. */
+  private static volatile Preference lastPreference = new Preference(List.of(), null);
+
+  private record Preference(List<String> acceptEncodings, @Nullable Supplier<ContentEncoder> factory) {}
+
   /** What a client can decode from the output of a chunk. */
   enum Flush {
     /**
@@ -41,9 +47,15 @@ abstract sealed class ContentEncoder implements AutoCloseable {
 
   /** Returns the encoder that the Accept-Encoding values prefer, or null for no compression. */
   static @Nullable ContentEncoder negotiateEncoder(List<String> acceptEncodings) {
-    if (acceptEncodings.isEmpty()) {
-      return null;
+    Preference preference = lastPreference;
+    if (!preference.acceptEncodings().equals(acceptEncodings)) {
+      preference = new Preference(acceptEncodings, selectFactory(acceptEncodings));
+      lastPreference = preference;
     }
+    return preference.factory() == null ? null : preference.factory().get();
+  }
+
+  private static @Nullable Supplier<ContentEncoder> selectFactory(List<String> acceptEncodings) {
     Map<String, Double> weights = new HashMap<>();
     for (String element : Splitter.on(',').split(String.join(",", acceptEncodings))) {
       List<String> parts = Splitter.on(';').trimResults().splitToList(Ascii.toLowerCase(element));
@@ -57,9 +69,9 @@ abstract sealed class ContentEncoder implements AutoCloseable {
     if (zstdWeight > 0
         && zstdWeight >= Math.max(gzipWeight, identityWeight)
         && ZstdCodec.isAvailable()) {
-      return new Zstandard();
+      return Zstandard::new;
     }
-    return gzipWeight > 0 && gzipWeight >= identityWeight ? new Gzip() : null;
+    return gzipWeight > 0 && gzipWeight >= identityWeight ? Gzip::new : null;
   }
 
   /** Returns the value of Content-Encoding. */

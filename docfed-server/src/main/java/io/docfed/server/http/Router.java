@@ -1,5 +1,7 @@
 package io.docfed.server.http;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import io.docfed.mediator.access.Role;
@@ -26,15 +28,26 @@ final class Router {
 
   private final List<Template> templates;
 
+  /** The results for the URIs that are some route's path, by method. */
+  private final Table<HttpMethod, String, Match> exactMatches = HashBasedTable.create();
+
   Router(List<Route> routes) {
     templates =
         routes.stream()
             .map(route -> new Template(route, SEGMENT_SPLITTER.splitToList(route.path())))
             .toList();
+    for (Route route : routes) {
+      exactMatches.put(route.method(), route.path(), matchTemplates(route.method(), route.path()));
+    }
   }
 
   /** Returns a match for every request: if there is no endpoint, one whose handler says so. */
   Match findRoute(HttpMethod method, String uri) {
+    Match match = exactMatches.get(method, uri);
+    return match == null ? matchTemplates(method, uri) : match;
+  }
+
+  private Match matchTemplates(HttpMethod method, String uri) {
     QueryStringDecoder decoder = new QueryStringDecoder(uri);
     List<String> segments = SEGMENT_SPLITTER.splitToList(decoder.rawPath());
     List<String> allowedMethods = new ArrayList<>();

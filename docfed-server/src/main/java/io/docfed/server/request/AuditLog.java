@@ -1,13 +1,12 @@
 package io.docfed.server.request;
 
-import com.fasterxml.jackson.core.JsonGenerator;
+import io.docfed.model.io.ByteWriter;
+import java.util.function.Consumer;
+import io.docfed.server.json.MemberWriter;
 import com.google.common.base.Ascii;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.QueryId;
-import io.docfed.server.json.Json;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -40,11 +39,11 @@ public final class AuditLog implements AutoCloseable {
    * after a failure.
    */
   CompletableFuture<Boolean> recordStart(ActiveRequest request) {
-    OutcomeWriter outcome =
+    Consumer<MemberWriter> outcome =
         json -> {
-          json.writeStringField("outcome", "STARTED");
+          json.addString("outcome", "STARTED");
           if (request.getSnapshot() >= 0) {
-            json.writeNumberField("snapshot", request.getSnapshot());
+            json.addLong("snapshot", request.getSnapshot());
           }
         };
     return largeRecords.writeInTurn(
@@ -67,8 +66,8 @@ public final class AuditLog implements AutoCloseable {
         encodeRecord(
             lastRequest,
             json -> {
-              json.writeStringField("outcome", String.valueOf(lastRequest.getFailureCode()));
-              json.writeNumberField("refusal_count", refusalCount);
+              json.addString("outcome", String.valueOf(lastRequest.getFailureCode()));
+              json.addLong("refusal_count", refusalCount);
             }));
   }
 
@@ -97,12 +96,12 @@ public final class AuditLog implements AutoCloseable {
     return encodeRecord(
         request,
         json -> {
-          json.writeStringField("outcome", code == null ? "OK" : code.name());
+          json.addString("outcome", code == null ? "OK" : code.name());
           if (request.getRowCount() >= 0) {
-            json.writeNumberField("row_count", request.getRowCount());
-            json.writeNumberField("snapshot", request.getSnapshot());
+            json.addLong("row_count", request.getRowCount());
+            json.addLong("snapshot", request.getSnapshot());
           }
-          json.writeNumberField("elapsed_us", elapsedNanos / 1000);
+          json.addLong("elapsed_us", elapsedNanos / 1000);
         });
   }
 
@@ -112,38 +111,27 @@ public final class AuditLog implements AutoCloseable {
     file.close();
   }
 
-  private interface OutcomeWriter {
-    void write(JsonGenerator json) throws IOException;
-  }
-
-  private static byte[] encodeRecord(ActiveRequest request, OutcomeWriter outcome) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);
-    try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
-      json.writeStartObject();
-      json.writeStringField("time", Instant.now().toString());
-      json.writeStringField("query_id", QueryId.format(request.getId()));
-      json.writeStringField("user", request.getPrincipal().name());
-      if (!request.isDescriptionAudited()) {
-        json.writeStringField("address", request.getClient().address());
-        json.writeStringField("protocol", request.getClient().protocol());
-        json.writeStringField("operation", request.getOperation().getLabel());
-        json.writeStringField(
-            "text",
-            request.getPrincipal().equals(RequestTracker.ANONYMOUS)
-                ? Ascii.truncate(request.getText(), MAX_ANONYMOUS_TEXT_LENGTH, "...")
-                : request.getText());
-        json.writeArrayFieldStart("parameters");
-        for (Object parameter : request.getParameters()) {
-          json.writeString(parameter == null ? null : parameter.toString());
-        }
-        json.writeEndArray();
-      }
-      outcome.write(json);
-      json.writeEndObject();
-      json.writeRaw('\n');
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private static byte[] encodeRecord(ActiveRequest request, Consumer<MemberWriter> outcome) {
+    ByteWriter line = new ByteWriter(request.isDescriptionAudited() ? 256 : 1024);
+    MemberWriter json =
+        new MemberWriter(line, '{')
+            .addTime("time", Instant.now())
+            .addString("query_id", QueryId.format(request.getId()))
+            .addString("user", request.getPrincipal().name());
+    if (!request.isDescriptionAudited()) {
+      json.addString("address", request.getClient().address())
+          .addString("protocol", request.getClient().protocol())
+          .addString("operation", request.getOperation().getLabel())
+          .addString(
+              "text",
+              request.getPrincipal().equals(RequestTracker.ANONYMOUS)
+                  ? Ascii.truncate(request.getText(), MAX_ANONYMOUS_TEXT_LENGTH, "...")
+                  : request.getText())
+          .addStrings("parameters", request.getParameters());
     }
-    return bytes.toByteArray();
+    outcome.accept(json);
+    json.endObject();
+    line.writeByte('\n');
+    return line.toByteArray();
   }
 }
