@@ -100,6 +100,7 @@ class DocumentCacheTest {
         ObjectNode query =
             ApiClient.createQuery(SELECT_SQL + " ORDER BY id")
                 .put("max_collection_size", sizes.get(random.nextInt(sizes.size())));
+        query.put("numbers_as_strings", index == 0);
         if (random.nextInt(3) == 0) {
           query.put("snapshot", snapshots.get(random.nextInt(snapshots.size())));
         }
@@ -112,6 +113,23 @@ class DocumentCacheTest {
 
         assertThat(rows)
             .isEqualTo(user.sendQuery(query.put("use_views", false)).requireSuccess().get("rows"));
+      }
+    }
+  }
+
+  @Test
+  void pageStaysTheSameOnceItsJsonIsCached() {
+    for (String sql : List.of(PAGE_SQL, "SELECT items, id, _version FROM orders ORDER BY id LIMIT 9")) {
+      ObjectNode query = ApiClient.createQuery(sql).put("max_collection_size", 2);
+      waitUntilCached(client, query);
+      for (boolean asStrings : List.of(false, true)) {
+        query.put("numbers_as_strings", asStrings);
+        JsonNode expected =
+            client.sendQuery(query.deepCopy().put("use_views", false)).requireSuccess().get("rows");
+
+        for (int index = 0; index < 100; index++) {
+          assertThat(client.sendQuery(query).requireSuccess().get("rows")).isEqualTo(expected);
+        }
       }
     }
   }

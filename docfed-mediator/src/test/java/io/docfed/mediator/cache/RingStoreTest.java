@@ -1,5 +1,8 @@
 package io.docfed.mediator.cache;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -24,9 +27,9 @@ class RingStoreTest {
         hitCount++;
       }
       if (value == null || random.nextInt(4) == 0) {
-        byte[] next = new byte[random.nextInt(store.getMaxValueBytes())];
+        byte[] next = new byte[random.nextInt(store.getMaxValueBytes() / 2)];
         random.nextBytes(next);
-        store.putValue(hash, next);
+        putValue(hash, next);
         expectedValues.put(hash, next);
       }
     }
@@ -35,11 +38,11 @@ class RingStoreTest {
 
   @Test
   void keepsAValueThatIsReadOftenAndDropsOneThatIsNot() {
-    store.putValue(1, new byte[] {1});
-    store.putValue(2, new byte[] {2});
+    putValue(1, new byte[] {1});
+    putValue(2, new byte[] {2});
 
     for (int step = 0; step < 10_000; step++) {
-      store.putValue(random.nextLong() << 2, new byte[2000]);
+      putValue(random.nextLong() << 2, new byte[2000]);
       assertThat(store.findValue(1)).containsExactly(1);
     }
 
@@ -47,8 +50,49 @@ class RingStoreTest {
   }
 
   @Test
+  void cutsAValueWhenItMovesToTheFront() {
+    store.putValue(1, new byte[] {1, 2, 3, 4}, 3, 2);
+    assertThat(store.findValue(1)).containsExactly(1, 2, 3);
+
+    for (int step = 0; step < 2000; step++) {
+      putValue(random.nextLong() << 2, new byte[2000]);
+      assertThat(store.findValue(1)).startsWith(1, 2);
+    }
+
+    assertThat(store.findValue(1)).containsExactly(1, 2);
+  }
+
+  @Test
+  void readerNeverSeesAValueThatIsBeingOverwritten() {
+    long tornCount =
+        LongStream.range(0, 2_000_000)
+            .parallel()
+            .filter(
+                _ -> {
+                  // These hashes share one stripe, whose ring holds half of the values.
+                  int key = 1 + ThreadLocalRandom.current().nextInt(64);
+                  byte[] expected = new byte[4000 + key];
+                  Arrays.fill(expected, (byte) key);
+                  long hash = key * 4097L;
+                  store.prefetchValues(new long[] {hash});
+                  byte[] value = store.findValue(hash);
+                  if (value == null) {
+                    putValue(hash, expected);
+                  }
+                  return value != null && !Arrays.equals(value, expected);
+                })
+            .count();
+
+    assertThat(tornCount).isZero();
+  }
+
+  private void putValue(long hash, byte[] value) {
+    store.putValue(hash, value, value.length, value.length);
+  }
+
+  @Test
   void emptyStoreHoldsNothing() {
-    RingStore.NONE.putValue(1, new byte[0]);
+    RingStore.NONE.putValue(1, new byte[0], 0, 0);
 
     assertThat(RingStore.NONE.findValue(1)).isNull();
   }
