@@ -68,7 +68,7 @@ final class PageSequence implements PageSource {
     this.request = request;
     this.previous = previous;
     this.context = context;
-    rowKeys = new RowKeys(query.plan());
+    rowKeys = query.getRowKeys();
     boolean isPaged = request.pageSize() != QueryRequest.UNPAGED;
     OrderStability stability =
         new OrderStability(query, rowKeys, unversionedSlots, environment.reader());

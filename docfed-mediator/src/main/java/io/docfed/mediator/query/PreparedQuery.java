@@ -1,5 +1,7 @@
 package io.docfed.mediator.query;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import io.docfed.mediator.read.Projection;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.ItemAggregate;
@@ -46,6 +48,12 @@ final class PreparedQuery {
   private final List<Expression> fallibleConstants;
 
   private final Predicate<Expression.Parameter> isConstantSlot;
+  private final Supplier<RowKeys> rowKeys = Suppliers.memoize(() -> new RowKeys(plan()));
+
+  /** Requests mostly repeat maxItems, and caches then find the projection by its identity. */
+  private volatile @Nullable LimitedProjection lastProjection;
+
+  private record LimitedProjection(int maxItems, Projection output, Projection withRowFields) {}
 
   /** Only a slot that passes isConstantSlot has a value by which a fetch can filter. */
   PreparedQuery(
@@ -162,6 +170,10 @@ final class PreparedQuery {
         .anyMatch(key -> Expressions.contains(key.expression(), aggregateSlots::contains));
   }
 
+  RowKeys getRowKeys() {
+    return rowKeys.get();
+  }
+
   RowFormat getRowFormat() {
     return rowFormat;
   }
@@ -198,13 +210,20 @@ final class PreparedQuery {
    *     #rowProjection}
    */
   Projection getOutputProjection(int maxItems, boolean includesRowFields) {
+    LimitedProjection last = lastProjection;
+    if (last == null || last.maxItems() != maxItems) {
+      last = new LimitedProjection(maxItems, limitProjection(outputProjection, maxItems), limitProjection(rowProjection, maxItems));
+      lastProjection = last;
+    }
+    return includesRowFields && !plan().wholeDocuments() ? last.withRowFields() : last.output();
+  }
+
+  private Projection limitProjection(Projection header, int maxItems) {
     List<Projection.Items> collections = new ArrayList<>();
     for (Projection.Items items : outputProjection.collections()) {
       collections.add(
           new Projection.Items(items.collection(), items.fields(), Expression.TRUE, maxItems));
     }
-    Projection header =
-        includesRowFields && !plan().wholeDocuments() ? rowProjection : outputProjection;
     return new Projection(header.headerFields(), collections);
   }
 

@@ -21,7 +21,15 @@ public record Atom(Fragment fragment, List<FieldFilter> filters) {
 
   /** Returns true only if every row that matches this atom matches other. */
   public boolean implies(Atom other) {
-    return fragment.equals(other.fragment) && other.filters.stream().allMatch(this::implies);
+    if (!fragment.equals(other.fragment)) {
+      return false;
+    }
+    for (FieldFilter filter : other.filters) {
+      if (!implies(filter)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean implies(FieldFilter other) {

@@ -35,6 +35,9 @@ public sealed interface Condition {
   }
 
   static Condition allOf(List<Condition> conditions) {
+    if (conditions.size() == 1 && conditions.getFirst() instanceof Match match && !match.atom().fragment().isHeader()) {
+      return match;
+    }
     List<Condition> operands = new ArrayList<>();
     List<FieldFilter> headerFilters = new ArrayList<>();
     Fragment header = null;
@@ -65,6 +68,9 @@ public sealed interface Condition {
 
   /** Flattens the disjunction, and joins its equalities on one field into one IN. */
   static Condition anyOf(List<Condition> conditions) {
+    if (conditions.size() == 1 && conditions.getFirst() instanceof Match match) {
+      return match;
+    }
     List<Condition> operands = new ArrayList<>();
     Map<Fragment, Map<Field, List<Object>>> equalities = new LinkedHashMap<>();
     List<IdList> idLists = new ArrayList<>();

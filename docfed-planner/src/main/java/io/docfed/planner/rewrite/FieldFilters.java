@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Algebra on conjunctions of field filters. */
 public final class FieldFilters {
+  private static final int MAX_PAIRWISE_COUNT = 8;
+
   private FieldFilters() {}
 
   /**
@@ -20,6 +22,9 @@ public final class FieldFilters {
    */
   public static @Nullable List<FieldFilter> intersect(List<FieldFilter> filters) {
     if (filters.size() < 2) {
+      return filters;
+    }
+    if (filters.size() <= MAX_PAIRWISE_COUNT && haveDistinctFields(filters)) {
       return filters;
     }
     Map<Field, FieldFilter> filtersByField = new LinkedHashMap<>();
@@ -43,6 +48,22 @@ public final class FieldFilters {
         .addAll(filtersByField.values())
         .addAll(textFilters)
         .build();
+  }
+
+  /** Is false for any text filter. */
+  private static boolean haveDistinctFields(List<FieldFilter> filters) {
+    for (int index = 0; index < filters.size(); index++) {
+      FieldFilter filter = filters.get(index);
+      if (filter instanceof FieldFilter.Text) {
+        return false;
+      }
+      for (int earlier = 0; earlier < index; earlier++) {
+        if (filters.get(earlier).field().equals(filter.field())) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private static FieldFilter intersect(FieldFilter left, FieldFilter right) {

@@ -87,8 +87,10 @@ final class FilterExtractor {
       return extract(
           new Expression.Comparison(operator.commute(), right, left), negated, fieldResolver);
     }
-    if (!operands.stream().skip(1).allMatch(Expressions::isConstant)) {
-      return null;
+    for (int index = 1; index < operands.size(); index++) {
+      if (!Expressions.isConstant(operands.get(index))) {
+        return null;
+      }
     }
     Field field = fieldResolver.apply(operands.getFirst());
     if (field == null) {

@@ -1,5 +1,6 @@
 package io.docfed.planner.rewrite;
 
+import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
@@ -82,9 +83,9 @@ public final class FilterNormalizer {
       case Expression.Not not -> normalize(not.operand(), !negated);
       case Expression.And _, Expression.Or _ ->
           guards.combineOperands(
-              expression.children().stream()
-                  .map(child -> negated ? new Expression.Not(child) : child)
-                  .toList(),
+              negated
+                  ? Lists.transform(expression.children(), Expression.Not::new)
+                  : expression.children(),
               (expression instanceof Expression.And) != negated,
               this::normalize);
       case Expression.Exists exists ->
@@ -143,7 +144,7 @@ public final class FilterNormalizer {
   }
 
   private static Condition matchAny(ItemCondition items) {
-    return Condition.anyOf(items.atoms().stream().<Condition>map(Condition.Match::new).toList());
+    return Condition.anyOf(Lists.transform(items.atoms(), Condition.Match::new));
   }
 
   private Condition normalizePredicate(Expression predicate, boolean negated) {
@@ -157,7 +158,7 @@ public final class FilterNormalizer {
     }
     List<FieldFilter> filters = extractor.extract(predicate, negated, this::resolveField);
     if (filters != null) {
-      return Condition.anyOf(filters.stream().map(this::toCondition).toList());
+      return Condition.anyOf(Lists.transform(filters, this::toCondition));
     }
     if (predicate
             instanceof

@@ -78,8 +78,8 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
       return switch (condition) {
         case Expression.Not not -> analyze(not.operand(), !negated);
         case Expression.And _, Expression.Or _ -> {
-          List<ItemCondition> operands =
-              condition.children().stream().map(child -> analyze(child, negated)).toList();
+          List<ItemCondition> operands = new ArrayList<>();
+          condition.children().forEach(child -> operands.add(analyze(child, negated)));
           yield (condition instanceof Expression.And) != negated
               ? conjoin(operands)
               : disjoin(operands);
@@ -97,8 +97,9 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
       }
       List<FieldFilter> filters = extractor.extract(predicate, negated, this::resolveField);
       if (filters != null) {
-        return new ItemCondition(
-            filters.stream().map(filter -> Atom.of(collection, filter)).toList(), true);
+        List<Atom> atoms = new ArrayList<>(filters.size());
+        filters.forEach(filter -> atoms.add(Atom.of(collection, filter)));
+        return new ItemCondition(atoms, true);
       }
       List<FieldFilter> textFilters =
           negated
@@ -135,6 +136,9 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
     }
 
     private ItemCondition conjoin(List<ItemCondition> operands) {
+      if (operands.size() == 1 && operands.getFirst().atoms().size() == 1 && operands.getFirst().atoms().getFirst().filters().size() < 2) {
+        return operands.getFirst();
+      }
       List<Atom> atoms = List.of(Atom.of(collection));
       boolean exact = true;
       for (ItemCondition operand : operands) {

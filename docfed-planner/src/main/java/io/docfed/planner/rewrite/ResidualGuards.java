@@ -25,20 +25,32 @@ final class ResidualGuards {
       List<Expression> operands,
       boolean isConjunction,
       Function<Expression, Condition> normalizer) {
-    List<Condition> conditions = new ArrayList<>();
+    List<Condition> conditions = new ArrayList<>(operands.size());
     List<Expression> guards = new ArrayList<>();
+    int examinedCount = 0;
     for (Expression operand : operands) {
       Condition condition = normalizer.apply(operand);
-      conditions.add(
-          !guards.isEmpty() && Expressions.hasUndefinedInputs(operand)
-              ? guardCondition(condition, guards, isConjunction)
-              : condition);
-      if (Expressions.countNodes(operand) <= MAX_GUARD_NODE_COUNT
-          && !Expressions.isConstant(operand)) {
-        guards.add(operand);
+      if (hasResidual(condition) && Expressions.hasUndefinedInputs(operand)) {
+        for (; examinedCount < conditions.size(); examinedCount++) {
+          Expression earlier = operands.get(examinedCount);
+          if (Expressions.countNodes(earlier) <= MAX_GUARD_NODE_COUNT
+              && !Expressions.isConstant(earlier)) {
+            guards.add(earlier);
+          }
+        }
+        condition = guards.isEmpty() ? condition : guardCondition(condition, guards, isConjunction);
       }
+      conditions.add(condition);
     }
     return isConjunction ? Condition.allOf(conditions) : Condition.anyOf(conditions);
+  }
+
+  private static boolean hasResidual(Condition condition) {
+    return switch (condition) {
+      case Condition.All all -> all.operands().stream().anyMatch(ResidualGuards::hasResidual);
+      case Condition.Any any -> any.operands().stream().anyMatch(ResidualGuards::hasResidual);
+      default -> condition instanceof Condition.Residual;
+    };
   }
 
   private Condition guardCondition(

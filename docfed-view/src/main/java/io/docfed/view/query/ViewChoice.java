@@ -7,7 +7,7 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.rewrite.Condition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,27 +76,34 @@ record ViewChoice(
    * usually has its values fetched, so it weighs more than any other gap.
    */
   int getRank() {
-    long leftTextCount = remaining.stream().flatMap(ViewChoice::streamTextFilters).count();
-    long scannedTextCount =
-        covered.stream()
-            .flatMap(ViewChoice::streamTextFilters)
-            .filter(filter -> !view.source().capabilities().accepts(filter))
-            .count();
-    boolean scansText = scannedTextCount > 0 && view.filter() == null;
-    return 2 * (countGaps() + TEXT_GAP_WEIGHT * (int) leftTextCount) + (scansText ? 1 : 0);
+    int leftTextCount = countTextFilters(remaining, _ -> true);
+    boolean scansText =
+        view.filter() == null
+            && countTextFilters(covered, filter -> !view.source().capabilities().accepts(filter)) > 0;
+    return 2 * (countGaps() + TEXT_GAP_WEIGHT * leftTextCount) + (scansText ? 1 : 0);
   }
 
-  private static Stream<FieldFilter> streamTextFilters(Condition condition) {
-    return switch (condition) {
-      case Condition.Match(Atom atom) ->
-          atom.filters().stream().filter(FieldFilter.Text.class::isInstance);
-      case Condition.NoMatch(Atom atom) -> streamTextFilters(new Condition.Match(atom));
-      case Condition.All(List<Condition> operands) ->
-          operands.stream().flatMap(ViewChoice::streamTextFilters);
-      case Condition.Any(List<Condition> operands) ->
-          operands.stream().flatMap(ViewChoice::streamTextFilters);
-      default -> Stream.empty();
-    };
+  private static int countTextFilters(List<Condition> conditions, Predicate<FieldFilter> isCounted) {
+    int count = 0;
+    for (Condition condition : conditions) {
+      count +=
+          switch (condition) {
+            case Condition.Match(Atom atom) -> countTextFilters(atom, isCounted);
+            case Condition.NoMatch(Atom atom) -> countTextFilters(atom, isCounted);
+            case Condition.All(List<Condition> operands) -> countTextFilters(operands, isCounted);
+            case Condition.Any(List<Condition> operands) -> countTextFilters(operands, isCounted);
+            default -> 0;
+          };
+    }
+    return count;
+  }
+
+  private static int countTextFilters(Atom atom, Predicate<FieldFilter> isCounted) {
+    int count = 0;
+    for (FieldFilter filter : atom.filters()) {
+      count += filter instanceof FieldFilter.Text && isCounted.test(filter) ? 1 : 0;
+    }
+    return count;
   }
 
   /** Returns the number of query parts that the view leaves to the sources. */

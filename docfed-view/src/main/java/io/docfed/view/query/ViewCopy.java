@@ -15,6 +15,16 @@ import java.util.function.Supplier;
 
 /** Fetches rows from the first of some views, and what that does not cover from the next. */
 record ViewCopy(ViewClient client, List<MaterializedView> views) implements RowCopies.Copy {
+  /** Returns those of the views that hold what all the projections read. */
+  static List<MaterializedView> selectHolders(
+      List<MaterializedView> views, List<RowProjection> projections) {
+    List<MaterializedView> holders = new ArrayList<>(views);
+    for (RowProjection projection : projections) {
+      holders.removeIf(view -> !holds(view, projection));
+    }
+    return holders;
+  }
+
   static boolean holds(MaterializedView view, RowProjection projection) {
     FragmentView stored = view.source().findView(projection.getFragment());
     return stored != null

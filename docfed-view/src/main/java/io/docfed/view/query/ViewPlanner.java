@@ -117,13 +117,12 @@ public final class ViewPlanner implements ViewAccess {
     List<MaterializedView> views = new ArrayList<>();
     for (MaterializedView view : federation.getMaterializedViews()) {
       if (ConditionTranslator.holdsAllMatches(view, condition)
-          && projections.stream().allMatch(projection -> ViewCopy.holds(view, projection))
           && isServed(view)) {
         views.add(view);
       }
     }
     views.sort(this::compareViews);
-    return views;
+    return ViewCopy.selectHolders(views, projections);
   }
 
   boolean isServed(MaterializedView view) {

@@ -1,5 +1,6 @@
 package io.docfed.view.query;
 
+import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.RowCopies;
@@ -164,8 +165,10 @@ final class ViewSession implements ViewAccess.Session {
 
   @Override
   public RowCopies getCopies(Condition condition) {
+    Supplier<List<MaterializedView>> candidates =
+        Suppliers.memoize(() -> planner.listCopies(List.of(), condition));
     return projections -> {
-      List<MaterializedView> views = planner.listCopies(projections, condition);
+      List<MaterializedView> views = ViewCopy.selectHolders(candidates.get(), projections);
       return views.isEmpty() ? null : new ViewCopy(client, views);
     };
   }
