@@ -119,7 +119,8 @@ class DocumentCacheTest {
 
   @Test
   void pageStaysTheSameOnceItsJsonIsCached() {
-    for (String sql : List.of(PAGE_SQL, "SELECT items, id, _version FROM orders ORDER BY id LIMIT 9")) {
+    for (String sql :
+        List.of(PAGE_SQL, "SELECT items, id, _version FROM orders ORDER BY id LIMIT 9")) {
       ObjectNode query = ApiClient.createQuery(sql).put("max_collection_size", 2);
       waitUntilCached(client, query);
       for (boolean asStrings : List.of(false, true)) {

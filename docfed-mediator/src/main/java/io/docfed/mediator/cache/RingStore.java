@@ -1,19 +1,19 @@
 package io.docfed.mediator.cache;
 
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.lang.invoke.VarHandle;
 import static java.util.Objects.requireNonNull;
 
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A lossy map from hashes to bytes, outside the heap so that no collection copies it. New values
- * overwrite the oldest, and one that is read in the older half moves to the front. Readers take no lock. Memory is
- * allocated as it fills. Thread-safe.
+ * overwrite the oldest, and one that is read in the older half moves to the front. Readers take no
+ * lock. Memory is allocated as it fills. Thread-safe.
  */
 public final class RingStore {
   /** Holds nothing. */

@@ -1,6 +1,5 @@
 package io.docfed.mediator.fetch;
 
-import java.util.Arrays;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.docfed.mediator.cache.ChangeIndex;
@@ -16,6 +15,7 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Subquery;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;

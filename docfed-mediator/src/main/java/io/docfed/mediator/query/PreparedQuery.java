@@ -1,7 +1,6 @@
 package io.docfed.mediator.query;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import io.docfed.mediator.read.Projection;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.ItemAggregate;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -212,7 +212,11 @@ final class PreparedQuery {
   Projection getOutputProjection(int maxItems, boolean includesRowFields) {
     LimitedProjection last = lastProjection;
     if (last == null || last.maxItems() != maxItems) {
-      last = new LimitedProjection(maxItems, limitProjection(outputProjection, maxItems), limitProjection(rowProjection, maxItems));
+      last =
+          new LimitedProjection(
+              maxItems,
+              limitProjection(outputProjection, maxItems),
+              limitProjection(rowProjection, maxItems));
       lastProjection = last;
     }
     return includesRowFields && !plan().wholeDocuments() ? last.withRowFields() : last.output();

@@ -1,13 +1,13 @@
 package io.docfed.mediator.cache;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RingStoreTest {

@@ -83,7 +83,9 @@ final class RowCompiler {
   }
 
   private static boolean supports(Member member) {
-    return member.isText() || member.isExactNumeric() || CompiledRow.SCALAR_TYPES.contains(member.type());
+    return member.isText()
+        || member.isExactNumeric()
+        || CompiledRow.SCALAR_TYPES.contains(member.type());
   }
 
   private void emitRow(List<Member> members) {

@@ -1,16 +1,16 @@
 package io.docfed.model.json;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicInteger;
-import com.google.common.annotations.VisibleForTesting;
 import static io.docfed.model.json.DigitWords.WORDS;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies rows from the encoding of {@link io.docfed.model.value.RowCodec} to JSON members, without

@@ -64,7 +64,9 @@ public record TimestampText(
 
   private static boolean hasCommonForm(String text) {
     int length = text.length();
-    if (length != DATE_LENGTH && length != COMMON_FORM.length() - 1 && length != COMMON_FORM.length()) {
+    if (length != DATE_LENGTH
+        && length != COMMON_FORM.length() - 1
+        && length != COMMON_FORM.length()) {
       return false;
     }
     for (int index = 0; index < length; index++) {

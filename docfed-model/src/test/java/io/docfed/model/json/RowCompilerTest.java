@@ -96,7 +96,8 @@ class RowCompilerTest {
   }
 
   private String drawText() {
-    StringBuilder text = new StringBuilder("x".repeat(random.nextInt(random.nextBoolean() ? 20 : 131)));
+    StringBuilder text =
+        new StringBuilder("x".repeat(random.nextInt(random.nextBoolean() ? 20 : 131)));
     if (random.nextInt(4) == 0) {
       text.insert(
           random.nextInt(text.length() + 1),

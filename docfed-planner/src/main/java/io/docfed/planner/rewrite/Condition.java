@@ -35,7 +35,9 @@ public sealed interface Condition {
   }
 
   static Condition allOf(List<Condition> conditions) {
-    if (conditions.size() == 1 && conditions.getFirst() instanceof Match match && !match.atom().fragment().isHeader()) {
+    if (conditions.size() == 1
+        && conditions.getFirst() instanceof Match match
+        && !match.atom().fragment().isHeader()) {
       return match;
     }
     List<Condition> operands = new ArrayList<>();

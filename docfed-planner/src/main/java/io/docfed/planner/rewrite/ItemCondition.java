@@ -136,7 +136,9 @@ public record ItemCondition(List<Atom> atoms, boolean exact) {
     }
 
     private ItemCondition conjoin(List<ItemCondition> operands) {
-      if (operands.size() == 1 && operands.getFirst().atoms().size() == 1 && operands.getFirst().atoms().getFirst().filters().size() < 2) {
+      if (operands.size() == 1
+          && operands.getFirst().atoms().size() == 1
+          && operands.getFirst().atoms().getFirst().filters().size() < 2) {
         return operands.getFirst();
       }
       List<Atom> atoms = List.of(Atom.of(collection));

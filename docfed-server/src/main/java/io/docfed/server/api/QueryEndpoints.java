@@ -1,6 +1,5 @@
 package io.docfed.server.api;
 
-import io.docfed.server.json.MemberWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +29,7 @@ import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
 import io.docfed.server.json.Json;
 import io.docfed.server.json.JsonFields;
+import io.docfed.server.json.MemberWriter;
 import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Operation;
 import io.docfed.server.spreadsheet.ResultWorkbook;

@@ -1,6 +1,5 @@
 package io.docfed.server.http;
 
-import java.util.function.Supplier;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.base.Ascii;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,8 @@ abstract sealed class ContentEncoder implements AutoCloseable {
   /** Most requests repeat the header of the previous one. */
   private static volatile Preference lastPreference = new Preference(List.of(), null);
 
-  private record Preference(List<String> acceptEncodings, @Nullable Supplier<ContentEncoder> factory) {}
+  private record Preference(
+      List<String> acceptEncodings, @Nullable Supplier<ContentEncoder> factory) {}
 
   /** What a client can decode from the output of a chunk. */
   enum Flush {

@@ -1,9 +1,9 @@
 package io.docfed.server.http;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.docfed.mediator.access.Role;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;

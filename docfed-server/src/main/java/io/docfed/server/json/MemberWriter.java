@@ -1,11 +1,11 @@
 package io.docfed.server.json;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.json.JsonValues;
 import io.docfed.model.schema.DataType;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,15 +1,15 @@
 package io.docfed.server.request;
 
-import io.docfed.model.io.ByteWriter;
-import java.util.function.Consumer;
-import io.docfed.server.json.MemberWriter;
 import com.google.common.base.Ascii;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.io.ByteWriter;
 import io.docfed.rpc.QueryId;
+import io.docfed.server.json.MemberWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Records who asked what, as JSON Lines. A request answers or changes nothing until its first

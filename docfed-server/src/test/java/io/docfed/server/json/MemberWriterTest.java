@@ -29,7 +29,11 @@ class MemberWriterTest {
             .addTime("time", Instant.parse("2026-03-04T05:06:07.089123456Z"))
             .addStrings("list", Arrays.asList(null, 1, "x"));
 
-    object.beginObject("inner").addMillis("short", 7999).addMillis("long", 1_234_000_000_000L).endObject();
+    object
+        .beginObject("inner")
+        .addMillis("short", 7999)
+        .addMillis("long", 1_234_000_000_000L)
+        .endObject();
     object.addBoolean("flag", true).addLong("number", -5).addString("none", null).endObject();
 
     assertThat(new String(output.toByteArray(), UTF_8))

@@ -79,11 +79,13 @@ record ViewChoice(
     int leftTextCount = countTextFilters(remaining, _ -> true);
     boolean scansText =
         view.filter() == null
-            && countTextFilters(covered, filter -> !view.source().capabilities().accepts(filter)) > 0;
+            && countTextFilters(covered, filter -> !view.source().capabilities().accepts(filter))
+                > 0;
     return 2 * (countGaps() + TEXT_GAP_WEIGHT * leftTextCount) + (scansText ? 1 : 0);
   }
 
-  private static int countTextFilters(List<Condition> conditions, Predicate<FieldFilter> isCounted) {
+  private static int countTextFilters(
+      List<Condition> conditions, Predicate<FieldFilter> isCounted) {
     int count = 0;
     for (Condition condition : conditions) {
       count +=

@@ -116,8 +116,7 @@ public final class ViewPlanner implements ViewAccess {
   List<MaterializedView> listCopies(List<RowProjection> projections, Condition condition) {
     List<MaterializedView> views = new ArrayList<>();
     for (MaterializedView view : federation.getMaterializedViews()) {
-      if (ConditionTranslator.holdsAllMatches(view, condition)
-          && isServed(view)) {
+      if (ConditionTranslator.holdsAllMatches(view, condition) && isServed(view)) {
         views.add(view);
       }
     }

@@ -1,6 +1,5 @@
 package io.docfed.view.query;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import io.docfed.mediator.fetch.BindJoin;
 import io.docfed.mediator.fetch.RowCopies;
@@ -30,6 +29,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the views for each search and fetch of one query. */
