@@ -37,19 +37,18 @@ Earlier writers of a locked row precede the barrier, and later ones wait until a
 
 **In doubt.** A new session first decides every attempt of the checkpoint and every prepared transaction through the log, which also fences the old session. Every replica of the first shard polls `pg_prepared_xacts`, because a late prepare of a paused node would block the creation of a slot.
 
-**An operator's interference.** After a manual `COMMIT PREPARED` of an undecided attempt, capture aborts it before it logs the rows as the owner's. If a committed attempt's transaction is gone without an echo, the source resynchronizes. The mirror then follows the database, and history shows that as a version.
+**An operator's interference,** a failover and a restore make the database and the log disagree. See [divergence](live-divergence.md).
 
 ## Choices
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | What to compute from | the locked rows | Comparing the mirror's rows at the write had a p99 of 157 to 244 ms in the prototype, against 62 to 71 ms, and a move of a busy document would never succeed |
-| Where awaited attempts are kept | in capture's checkpoint, which the release writes anyway | A list in the log's state, with a generation to fence old holders, is a second compare-and-set. A side table needs DDL in the owner's database |
+| Where awaited attempts are kept | in capture's checkpoint, which the release writes anyway | A list in the log's state, with a generation to fence old holders, is a second compare-and-set. The ledger shows only what has committed |
 | The echo | compared like any transaction | Skipping it needs its own verification, and a wait for the mirror |
 | Who emits the barrier | the capture thread, once for all who wait | Each prepare's connection: that saves about a millisecond while capture is idle, but costs a commit for each attempt |
 | Triggers that write other mapped rows | the session's row counters reveal them. The write is then repeated row by row with the document locked whole, and the changes join the amendment | Refusing all would exclude a trigger that maintains a header's total. Capturing them later would tear the database's transaction |
 | Triggers that write other documents | refused | Finding those rows needs a scan of the table. A row that one statement writes twice looks the same, and is refused too |
-| A database that has lost a committed amendment | the mirror follows it | This is an open bug: the amendment is lost in part. Reapplying it needs proof that it is lost, because equal values do not tell a loss from an owner who has undone it. A missing echo proves that only while the stream continues. After a failover it takes a table of attempts in the database |
 | A refusal for an absent or existing document | a barrier at the live partitions, and one more try | Refusing from the mirror fails an officer who amends what the owner has just inserted |
 | Size | 10,000 rows and 2 MB of live sources | Chunks would hold the owner's locks for their upload |
 

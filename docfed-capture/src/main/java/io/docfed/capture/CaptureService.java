@@ -1,6 +1,7 @@
 package io.docfed.capture;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.capture.amendment.DivergenceException;
 import io.docfed.capture.amendment.OwnerAmendments;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.CaptureStatus;
@@ -22,6 +23,7 @@ public final class CaptureService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CaptureService.class);
   private static final Duration LEASE_TIMEOUT = CaptureLease.RENEWAL_INTERVAL.multipliedBy(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration DIVERGED_RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
   /** After this many failures in a row, a node lets another replica try. */
@@ -89,6 +91,9 @@ public final class CaptureService implements AutoCloseable {
         LOG.warn("Source {} needs a resynchronization: {}", environment.source(), e.getMessage());
         resynchronizationReason = String.valueOf(e.getMessage());
         pause(failureCount++ == 0 ? Duration.ZERO : RETRY_DELAY);
+      } catch (DivergenceException e) {
+        reportPhase(CaptureStatus.Phase.DIVERGED, String.valueOf(e.getMessage()), null);
+        pause(DIVERGED_RETRY_DELAY);
       } catch (RuntimeException e) {
         recordFailure(e);
       }
@@ -114,28 +119,27 @@ public final class CaptureService implements AutoCloseable {
     if (environment.lifetime().isExpired()) {
       return;
     }
-    String detail =
-        failure instanceof DocfedException
-            ? String.valueOf(failure.getMessage())
-            : failure.toString();
-    if (!detail.equals(status.detail())) {
-      LOG.warn(
-          "Capture of {} has stopped: {}",
-          environment.source(),
-          detail,
-          failure instanceof DocfedException ? null : failure);
-    }
-    status =
-        new CaptureStatus(nodeName, CaptureStatus.Phase.CONNECTING, detail, status.retainedBytes());
-    CaptureLease current = lease;
-    if (current != null) {
-      current.setPhase(status.phase(), detail);
+    if (failure instanceof DocfedException) {
+      reportPhase(CaptureStatus.Phase.CONNECTING, String.valueOf(failure.getMessage()), null);
+    } else {
+      reportPhase(CaptureStatus.Phase.CONNECTING, failure.toString(), failure);
     }
     if (++failureCount % FAILURES_PER_LEASE == 0 && hasStandby) {
       lease = null;
       pause(LEASE_TIMEOUT.plus(CaptureLease.RENEWAL_INTERVAL));
     }
     pause(RETRY_DELAY);
+  }
+
+  private void reportPhase(CaptureStatus.Phase phase, String detail, @Nullable Throwable cause) {
+    if (!detail.equals(status.detail())) {
+      LOG.warn("Capture of {} has stopped: {}", environment.source(), detail, cause);
+    }
+    status = new CaptureStatus(nodeName, phase, detail, status.retainedBytes());
+    CaptureLease current = lease;
+    if (current != null) {
+      current.setPhase(phase, detail);
+    }
   }
 
   /** Returns the state once this node was its last holder, or it has not changed for a timeout. */

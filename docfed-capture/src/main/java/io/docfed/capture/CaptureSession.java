@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import io.docfed.capture.amendment.AttemptRegistry;
 import io.docfed.capture.amendment.AttemptResolver;
 import io.docfed.capture.amendment.OwnerAmendments;
+import io.docfed.capture.amendment.Reconciler;
 import io.docfed.capture.batch.Batch;
 import io.docfed.capture.mirror.BatchComparison;
 import io.docfed.capture.mirror.CaptureWriter;
@@ -112,19 +113,24 @@ final class CaptureSession implements AutoCloseable {
     state = new BatchComparison.State(lease.readInitialCondition(), checkpoint.hasHiddenItems());
     isPositionLogged = position.length > 0 && resynchronizationReason == null;
     isScanning = !isPositionLogged;
+    resolver = amendments.bindCluster(checkpoint.clusterId());
+    List<String> committedIds = resolver.resolveEarlierAttempts(checkpoint.attemptIds());
+    Reconciler reconciler = amendments.createReconciler();
+    boolean hasLedger = reconciler.restoreAmendments();
     if (isScanning) {
       lease.setPhase(
           isFirstLoad() ? CaptureStatus.Phase.LOADING : CaptureStatus.Phase.RESYNCHRONIZING,
           Objects.requireNonNullElse(resynchronizationReason, lease.getStatus().detail()));
     }
-    resolver = amendments.bindCluster(checkpoint.clusterId());
-    List<String> committedIds = resolver.resolveEarlierAttempts(checkpoint.attemptIds());
     stream =
         isPositionLogged
             ? environment
                 .database()
                 .resumeStream(checkpoint.clusterId(), position, environment.lifetime())
             : environment.database().createStream(checkpoint.clusterId(), environment.lifetime());
+    if (isScanning && hasLedger) {
+      verifyLedger(reconciler, stream);
+    }
     if (isScanning) {
       lease.setPhase(
           lease.getStatus().phase(), Objects.requireNonNullElse(resynchronizationReason, ""));
@@ -134,6 +140,15 @@ final class CaptureSession implements AutoCloseable {
     batch = new Batch(environment.limits().batch(), isScanning);
     nextCommitNanos = environment.clock().getAsLong();
     nextStatusNanos = nextCommitNanos + STATUS_INTERVAL_NANOS;
+  }
+
+  private static void verifyLedger(Reconciler reconciler, ChangeStream stream) {
+    try {
+      reconciler.verifyLedger(stream);
+    } catch (RuntimeException e) {
+      stream.close();
+      throw e;
+    }
   }
 
   private boolean isFirstLoad() {
@@ -239,20 +254,17 @@ final class CaptureSession implements AutoCloseable {
   private void receiveToken(String token) {
     String attemptId = resolver.parseAttemptId(token);
     if (attemptId != null) {
-      if (attempts.isUndecided(attemptId)) {
-        // After a manual COMMIT PREPARED, its rows are the owner's, and must not be logged twice.
-        var _ = resolver.decideOutcome(attemptId);
+      if (!attempts.isCommitted(attemptId) && !resolver.decideOutcome(attemptId)) {
+        throw new ContinuityException(
+            "its database has committed an amendment that the commit log lacks, as after a manual COMMIT PREPARED");
       }
       attempts.receiveEcho(attemptId);
       return;
     }
     LeaderTime time = barriers.receiveBarrier(token);
-    List<String> lostIds = attempts.listLostAttempts();
-    if (!lostIds.isEmpty()) {
+    if (attempts.hasLostAttempt()) {
       throw new ContinuityException(
-          "its database has lost its part of "
-              + resolver.describeCommits(lostIds)
-              + ", as after ROLLBACK PREPARED; send the changes again under a new amendment_id");
+          "its database has not committed its part of an amendment, as after a manual ROLLBACK PREPARED");
     }
     freshAsOf = time == null ? freshAsOf : time;
     if (attempts.isCommitAwaited() && !isPostponed) {

@@ -2,10 +2,9 @@ package io.docfed.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.SetMultimap;
 import com.google.common.reflect.Reflection;
+import io.docfed.capture.amendment.DivergenceException;
 import io.docfed.capture.amendment.OwnerAmendments;
 import io.docfed.capture.batch.Batch;
 import io.docfed.commitlog.AmendmentBatch;
@@ -16,6 +15,7 @@ import io.docfed.commitlog.capture.CaptureLog;
 import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.CaptureStatus;
+import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.commitlog.capture.InvalidRow;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.capture.MirrorHead;
@@ -33,8 +33,10 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.wire.OwnerCall.Reconcile;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +63,8 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
     IGNORES_SEQUENCE,
     IGNORES_OTHER_PARTITIONS,
     IGNORES_ROW_LOCKS,
-    COMMITS_BEFORE_RELEASE
+    COMMITS_BEFORE_RELEASE,
+    KEEPS_LEDGER_IN_RESTORE
   }
 
   /** An attempt's part that the log has committed while the source followed this slot. */
@@ -97,12 +100,10 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
   private final List<SimulatedAttempt> attempts = new ArrayList<>();
   private final List<CommittedPart> committedParts = new ArrayList<>();
 
-  /**
-   * The sources in which a restore or an operator may have overruled the log, with their slot at
-   * that time.
-   */
-  private final SetMultimap<Source, Integer> overruledSlots = HashMultimap.create();
+  /** The sources whose databases' uncommitted amendments an operator has accepted. */
+  private final Set<Source> sourcesWithNewerAmendments = new HashSet<>();
 
+  private int divergenceCount;
   private boolean injectsFaults = true;
   private long nanos;
 
@@ -137,10 +138,26 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
       } catch (ContinuityException e) {
         resynchronizationReason = e.getMessage();
         stopSession();
+      } catch (DivergenceException _) {
+        divergenceCount++;
+        actAsOperator();
       } catch (DocfedException _) {
         stopSession();
       } finally {
         isRunning = false;
+      }
+    }
+
+    void actAsOperator() {
+      Reconcile.Action action = Reconcile.Action.values()[random.nextInt(3)];
+      boolean keepsNewer = random.nextBoolean();
+      if (keepsNewer) {
+        sourcesWithNewerAmendments.add(environment.source());
+      }
+      try {
+        var _ = amendments.serveCall(new Reconcile(action, List.of(), keepsNewer));
+      } catch (DocfedException _) {
+        // The source stays diverged.
       }
     }
 
@@ -231,6 +248,10 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
     }
   }
 
+  int getDivergenceCount() {
+    return divergenceCount;
+  }
+
   int countCommittedParts() {
     return committedParts.size();
   }
@@ -293,25 +314,13 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
     return position.length == 0 ? 0 : SimulatedDatabase.getSlot(position);
   }
 
-  private void restoreDatabase() {
-    Source source = FEDERATION.getSources().get(random.nextInt(databases.size()));
-    if (hasAmendments) {
-      overruledSlots.put(source, readSlot(source));
-    }
-    databases.get(source).restoreBackup();
-  }
-
   /** Acts as an operator who commits or rolls back a prepared transaction by hand. */
   private void endPreparedTransaction() {
     Source source = FEDERATION.getSources().get(random.nextInt(databases.size()));
     SimulatedWriter writer = databases.get(source).openWriter();
     writer.dropOpenTransactions();
     for (String name : writer.listPreparedNames()) {
-      boolean commits = random.nextBoolean();
-      if (!commits) {
-        overruledSlots.put(source, readSlot(source));
-      }
-      writer.endPrepared(name, commits);
+      writer.endPrepared(name, random.nextBoolean());
     }
   }
 
@@ -319,13 +328,26 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
     return databases.get(FEDERATION.getSources().get(random.nextInt(databases.size())));
   }
 
+  private void injectLoss() {
+    switch (random.nextInt(8)) {
+      case 0 -> drawDatabase().dropLedger();
+      case 1, 2, 3 -> endPreparedTransaction();
+      default -> drawDatabase().restoreBackup();
+    }
+  }
+
   private void injectFault() {
     switch (random.nextInt(250)) {
       case 0 -> drawDatabase().dropSlots();
-      case 1 -> restoreDatabase();
+      case 1 -> drawDatabase().restoreBackup();
       case 5 -> {
         if (hasAmendments) {
           endPreparedTransaction();
+        }
+      }
+      case 6, 7, 8, 9 -> {
+        if (hasAmendments && random.nextInt(2) == 0) {
+          injectLoss();
         }
       }
       case 2 -> drawDatabase().rewriteRows();
@@ -411,6 +433,14 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
   }
 
   @Override
+  public List<CommittedAttempt> readAttempts(
+      String sourceName, long firstNumber, Deadline deadline) {
+    List<CommittedAttempt> page =
+        log.getCaptureLog().readAttempts(sourceName, firstNumber, deadline);
+    return page.subList(0, Math.min(3, page.size()));
+  }
+
+  @Override
   public MirrorCondition readCondition(String sourceName, MirrorHead head, Deadline deadline) {
     return log.getCaptureLog().readCondition(sourceName, head, deadline);
   }
@@ -430,9 +460,8 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
       assertThat(databases.get(source).retainsChangesAfter(position))
           .as("the slot of %s is not ahead of the log", source)
           .isTrue();
-      if (!overruledSlots.containsEntry(source, readSlot(source))) {
-        checkRows(source, computeExpectedRows(source, position));
-      }
+      checkRows(source, computeExpectedRows(source, position));
+      checkAmendments(source, databases.get(source).findTransaction(position), readSlot(source));
     }
     List<RowKey> headers =
         databases.keySet().stream()
@@ -442,6 +471,32 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
                 partition -> mirrors.readRows(partition).keySet().stream().filter(RowKey::isHeader))
             .toList();
     assertThat(headers).as("the headers of the available partitions").doesNotHaveDuplicates();
+  }
+
+  /**
+   * D1 and D2: a mirror that has resynchronized has each earlier amendment, unless an operator has
+   * discarded it, and no mirror has an aborted one, unless an operator has accepted it.
+   */
+  private void checkAmendments(Source source, SimulatedDatabase.Transaction last, int slot) {
+    Set<String> attemptIds =
+        last.preparedNames().stream()
+            .map(name -> name.substring(name.indexOf('_') + 1))
+            .collect(Collectors.toCollection(HashSet::new));
+    for (CommittedPart part : committedParts) {
+      if (part.source().equals(source)) {
+        assertThat(
+                attemptIds.remove(part.attemptId())
+                    || part.slot() == slot
+                    || part.change().rows().isEmpty())
+            .as("the mirror of %s has %s", source, part)
+            .isTrue();
+      }
+    }
+    if (!sourcesWithNewerAmendments.contains(source)) {
+      assertThat(last.ledger().keySet())
+          .as("the aborted attempts in the mirror of %s", source)
+          .noneMatch(name -> attemptIds.contains(name.substring(name.indexOf('_') + 1)));
+    }
   }
 
   /** L1 and L3: adds the committed amendments whose transactions follow the position. */
@@ -500,12 +555,10 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
     assertThat(databases.get(source).openWriter().hasTransactions())
         .as("%s has a leftover transaction", source)
         .isFalse();
-    if (!overruledSlots.containsKey(source)) {
-      assertThat(committedParts)
-          .filteredOn(part -> part.source().equals(source))
-          .allMatch(
-              part -> databases.get(source).hasCommitted(part.attemptId()), "is in the database");
-    }
+    assertThat(committedParts)
+        .filteredOn(part -> part.source().equals(source) && !part.change().rows().isEmpty())
+        .allMatch(
+            part -> databases.get(source).hasCommitted(part.attemptId()), "is in the database");
     for (InvalidRow row : condition.invalidRows()) {
       assertThat(
               !row.hasSharedId()

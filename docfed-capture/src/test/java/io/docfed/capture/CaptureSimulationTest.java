@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +13,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class CaptureSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("docfed.capture.seeds", 60);
+
+  private final AtomicInteger divergenceCount = new AtomicInteger();
 
   @TempDir Path directory;
 
@@ -31,6 +34,7 @@ class CaptureSimulationTest {
                 .map(seed -> runSeed(seed, true))
                 .sum())
         .isGreaterThan(5 * SEED_COUNT);
+    assertThat(divergenceCount).hasValueGreaterThan(SEED_COUNT / 4);
   }
 
   /** Returns the count of bulk captures, or of the committed parts of amendments. */
@@ -39,6 +43,7 @@ class CaptureSimulationTest {
       CaptureSimulation simulation =
           new CaptureSimulation(seed, CaptureSimulation.Defect.NONE, hasAmendments, directory);
       int bulkCaptureCount = simulation.run();
+      divergenceCount.addAndGet(simulation.getDivergenceCount());
       return hasAmendments ? simulation.countCommittedParts() : bulkCaptureCount;
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
@@ -50,7 +55,8 @@ class CaptureSimulationTest {
   void detectsAnInjectedDefect(CaptureSimulation.Defect defect) {
     boolean hasAmendments =
         defect == CaptureSimulation.Defect.IGNORES_ROW_LOCKS
-            || defect == CaptureSimulation.Defect.COMMITS_BEFORE_RELEASE;
+            || defect == CaptureSimulation.Defect.COMMITS_BEFORE_RELEASE
+            || defect == CaptureSimulation.Defect.KEEPS_LEDGER_IN_RESTORE;
     assertThatThrownBy(
             () ->
                 IntStream.range(0, SEED_COUNT)

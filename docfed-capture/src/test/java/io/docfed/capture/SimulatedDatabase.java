@@ -1,5 +1,7 @@
 package io.docfed.capture;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Sets;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -12,6 +14,7 @@ import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerDatabase;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -34,12 +37,16 @@ import java.util.function.BiConsumer;
 final class SimulatedDatabase implements OwnerDatabase {
   static final int TOAST_INDEX = 2;
 
-  /** A committed transaction, all rows after it, and the names of the prepared ones up to it. */
+  /**
+   * A committed transaction, all rows after it, and the amendments up to it: those that were
+   * prepared, written again or discarded.
+   */
   record Transaction(
       int index,
       List<ChangeEvent> events,
       SortedMap<RowKey, Row> rows,
-      Set<String> preparedNames) {}
+      Set<String> preparedNames,
+      Map<String, String> ledger) {}
 
   private final Source source;
   private final Random random;
@@ -54,6 +61,8 @@ final class SimulatedDatabase implements OwnerDatabase {
   private SortedMap<RowKey, Row> rows = new TreeMap<>();
   private final SimulatedWriter writer;
   private Set<String> preparedNames = Set.of();
+  private Map<String, String> ledger = Map.of();
+  private boolean isLedgerIntact = true;
   private int catalogVersion;
   private int restartCount;
   private int slotCount;
@@ -80,8 +89,41 @@ final class SimulatedDatabase implements OwnerDatabase {
     return preparedNames.stream().anyMatch(name -> name.endsWith(attemptId));
   }
 
-  /** A null value is a delete. */
-  void commitPrepared(String name, SortedMap<RowKey, Row> writes) {
+  List<LedgerEntry> listLedgerEntries() {
+    return ledger.entrySet().stream()
+        .map(entry -> new LedgerEntry(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Acts as an owner who drops the table. */
+  void dropLedger() {
+    if (!writer.hasTransactions()) {
+      ledger = Map.of();
+      isLedgerIntact = false;
+      append(List.of());
+    }
+  }
+
+  /**
+   * Commits a transaction of docfed. The name is null unless it was prepared, and a null value is a
+   * delete.
+   */
+  void commitWrites(
+      String name,
+      SortedMap<RowKey, Row> writes,
+      List<LedgerEntry> removed,
+      List<LedgerEntry> added) {
+    ledger = new TreeMap<>(ledger);
+    removed.forEach(entry -> ledger.remove(entry.name()));
+    for (LedgerEntry entry : added) {
+      ledger.put(entry.name(), entry.detail());
+      if (!entry.name().endsWith("_")) {
+        assertThat(preparedNames.contains(entry.name()) && !writes.isEmpty() && isLedgerIntact)
+            .as("%s is written twice", entry)
+            .isFalse();
+        preparedNames = Sets.union(preparedNames, Set.of(entry.name())).immutableCopy();
+      }
+    }
     List<ChangeEvent> events = new ArrayList<>();
     rows = new TreeMap<>(rows);
     writes.forEach(
@@ -92,8 +134,10 @@ final class SimulatedDatabase implements OwnerDatabase {
             upsertRow(key, row, Set.of(), events);
           }
         });
-    events.add(new ChangeEvent.Barrier(name));
-    preparedNames = Sets.union(preparedNames, Set.of(name)).immutableCopy();
+    if (name != null) {
+      events.add(new ChangeEvent.Barrier(name));
+      preparedNames = Sets.union(preparedNames, Set.of(name)).immutableCopy();
+    }
     append(events);
   }
 
@@ -216,7 +260,8 @@ final class SimulatedDatabase implements OwnerDatabase {
 
   private void append(List<ChangeEvent> events) {
     changeLog.add(transactionsById.size());
-    transactionsById.add(new Transaction(changeLog.size() - 1, events, rows, preparedNames));
+    transactionsById.add(
+        new Transaction(changeLog.size() - 1, events, rows, preparedNames, ledger));
   }
 
   /** Changes rows without events, as DDL can. */
@@ -241,6 +286,10 @@ final class SimulatedDatabase implements OwnerDatabase {
       changeLog.subList(size, changeLog.size()).clear();
       rows = transactionsById.get(changeLog.getLast()).rows();
       preparedNames = transactionsById.get(changeLog.getLast()).preparedNames();
+      ledger =
+          defect == CaptureSimulation.Defect.KEEPS_LEDGER_IN_RESTORE
+              ? ledger
+              : transactionsById.get(changeLog.getLast()).ledger();
       writer.dropTransactions();
       acknowledgedIndexesBySlot.replaceAll((_, index) -> Math.min(index, size - 1));
       restartCount++;
@@ -376,6 +425,12 @@ final class SimulatedDatabase implements OwnerDatabase {
               consumer.accept(key, captureRow(key, row, Set.of()));
             }
           });
+    }
+
+    @Override
+    public List<LedgerEntry> readLedger() {
+      beginCall();
+      return listLedgerEntries();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.docfed.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -14,8 +15,10 @@ import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.ChangeEvent;
+import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -97,14 +100,28 @@ final class SimulatedWriter implements OwnerWriter {
       if (name.equals(transaction.name)) {
         transactions.remove(transaction);
         if (commits) {
-          transaction.beforeImages.forEach(
-              (key, before) ->
-                  assertThat(database.getRows().get(key))
-                      .as("the row %s that an amendment overwrites", key)
-                      .isEqualTo(before));
-          database.commitPrepared(name, transaction.writes);
+          transaction.applyWrites();
         }
       }
+    }
+  }
+
+  @Override
+  public List<LedgerEntry> readLedger() {
+    callHook.run();
+    List<LedgerEntry> entries = database.listLedgerEntries();
+    callHook.run();
+    return entries;
+  }
+
+  @Override
+  public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
+    try (Transaction transaction = beginTransaction(DocumentId.of(-1))) {
+      boolean isUpdated = transaction.tryUpdateLedger(removed, added);
+      if (isUpdated) {
+        transaction.commit();
+      }
+      return isUpdated;
     }
   }
 
@@ -127,6 +144,8 @@ final class SimulatedWriter implements OwnerWriter {
     private final SortedMap<RowKey, Row> writes = new TreeMap<>();
 
     private final Map<RowKey, Row> beforeImages = new HashMap<>();
+    private List<LedgerEntry> removedEntries = List.of();
+    private List<LedgerEntry> addedEntries = List.of();
     private String name;
 
     SimulatedTransaction(DocumentId id) {
@@ -165,12 +184,16 @@ final class SimulatedWriter implements OwnerWriter {
       beginCall();
       for (RowChange change : changes) {
         RowKey key = RowKey.ofChange(id, change);
-        if (change.before() == null && database.getRows().containsKey(key)) {
+        if (change.before() == null
+            && !writes.containsKey(key)
+            && database.getRows().containsKey(key)) {
           throw new DocfedException(ErrorCode.INVALID_REQUEST, "the key exists");
         }
         lockedKeys.add(key);
+        if (!writes.containsKey(key)) {
+          beforeImages.put(key, change.before());
+        }
         writes.put(key, change.after());
-        beforeImages.put(key, change.before());
       }
       return true;
     }
@@ -183,6 +206,42 @@ final class SimulatedWriter implements OwnerWriter {
     @Override
     public List<UnmappedData> listAffectedData(DocumentChange change) {
       return List.of();
+    }
+
+    @Override
+    public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
+      beginCall();
+      if (transactions.stream()
+          .anyMatch(
+              other -> !Collections.disjoint(listNames(other.addedEntries), listNames(added)))) {
+        throw new DocfedException(ErrorCode.OVERLOADED, "a ledger entry is locked");
+      }
+      removedEntries = removed;
+      addedEntries = added;
+      List<LedgerEntry> entries = new ArrayList<>(database.listLedgerEntries());
+      return removed.stream().allMatch(entries::remove)
+          && Collections.disjoint(listNames(entries), listNames(added));
+    }
+
+    private static List<String> listNames(List<LedgerEntry> entries) {
+      return Lists.transform(entries, LedgerEntry::name);
+    }
+
+    @Override
+    public void commit() {
+      beginCall();
+      transactions.remove(this);
+      applyWrites();
+      callHook.run();
+    }
+
+    void applyWrites() {
+      beforeImages.forEach(
+          (key, before) ->
+              assertThat(database.getRows().get(key))
+                  .as("the row %s that an amendment overwrites", key)
+                  .isEqualTo(before));
+      database.commitWrites(name, writes, removedEntries, addedEntries);
     }
 
     @Override

@@ -613,7 +613,7 @@ components:
             required: [source, state, reason, node, lag_ms, retained_wal_bytes, invalid_row_count]
             properties:
               source: {type: string}
-              state: {enum: [loading, streaming, lagging, resynchronizing, disconnected]}
+              state: {enum: [loading, streaming, lagging, resynchronizing, diverged, disconnected]}
               reason: {type: string}
               node: {type: string}
               lag_ms: {type: [integer, "null"]}

@@ -77,6 +77,8 @@ public final class AttemptRegistry {
     for (String id : finishedIds) {
       Attempt attempt = new Attempt(null, 0);
       attempt.phase = Phase.FINISHED;
+      // If it is lost, an owner's change of its rows would replace a part of it.
+      attempt.holdsBatch = true;
       attemptsById.put(id, attempt);
     }
   }
@@ -174,26 +176,24 @@ public final class AttemptRegistry {
   }
 
   /**
-   * Returns the committed attempts whose echoes should have arrived, so that the database lacks
-   * them.
+   * Returns whether a committed attempt's echo should have arrived, so that the database lacks it.
    */
-  public synchronized List<String> listLostAttempts() {
-    return List.copyOf(
-        Maps.filterValues(
-                attemptsById,
-                attempt ->
-                    attempt.phase == Phase.FINISHED
-                        && attempt.barrierNumber <= receivedBarrierNumber)
-            .keySet());
+  public synchronized boolean hasLostAttempt() {
+    return attemptsById.values().stream()
+        .anyMatch(
+            attempt ->
+                attempt.phase == Phase.FINISHED && attempt.barrierNumber <= receivedBarrierNumber);
   }
 
-  /**
-   * Returns whether the log may still commit the attempt, so that its echo must wait for a
-   * decision.
-   */
-  public synchronized boolean isUndecided(String attemptId) {
+  /** Returns whether the log may still commit the attempt. */
+  synchronized boolean isUndecided(String attemptId) {
     Attempt attempt = attemptsById.get(attemptId);
     return attempt != null && (attempt.phase == Phase.PREPARED || attempt.phase == Phase.RELEASED);
+  }
+
+  /** Returns whether the log is known to have committed the attempt. */
+  public synchronized boolean isCommitted(String attemptId) {
+    return attemptsById.containsKey(attemptId) && !isUndecided(attemptId);
   }
 
   public synchronized void receiveEcho(String attemptId) {

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,23 +56,6 @@ public final class AttemptResolver {
             .abortUnlessCommitted(
                 AmendmentBatch.formatAttemptKey(attemptId), Deadline.after(LOG_TIMEOUT))
         != null;
-  }
-
-  /** Names the first amendment of each committed attempt, for operators. */
-  public String describeCommits(List<String> attemptIds) {
-    return attemptIds.stream()
-        .map(
-            id ->
-                environment
-                    .log()
-                    .findAmendment(
-                        AmendmentBatch.formatAttemptKey(id), Deadline.after(LOG_TIMEOUT)))
-        .filter(Objects::nonNull)
-        .map(
-            commit ->
-                "amendment \"%s\" (version %d) and any others of its batch"
-                    .formatted(commit.info().amendmentId(), commit.getNumber()))
-        .collect(Collectors.joining(", "));
   }
 
   /** Applies a final outcome. The registry is null on a node without a session. */

@@ -1,5 +1,6 @@
 package io.docfed.capture.amendment;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -18,6 +19,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.source.wire.OwnerCall;
 import java.util.ArrayList;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * One attempt's transaction in the owner's database, and the rows that it has locked. Thread-safe.
  */
 final class LockedDocument implements AutoCloseable {
+  private static final int MAX_DETAIL_LENGTH = 200;
+
   private final CaptureEnvironment environment;
   private final DocumentId id;
   private final OwnerWriter.Transaction transaction;
@@ -77,6 +81,7 @@ final class LockedDocument implements AutoCloseable {
    * Returns the change as the database has stored it, with the rows in key order and without
    * versions.
    */
+  @CanIgnoreReturnValue
   synchronized DocumentChange writeChange(DocumentChange change) {
     SortedMap<RowKey, RowChange> requested = new TreeMap<>();
     change.rows().forEach(row -> requested.put(RowKey.ofChange(id, row), removeVersions(row)));
@@ -195,7 +200,13 @@ final class LockedDocument implements AutoCloseable {
         after == null ? null : after.with(Schema.VERSION_FIELD, afterVersion));
   }
 
-  synchronized void prepare(String name) {
+  /** The log lists an attempt under a source only if it has rows there. */
+  synchronized void prepare(String name, boolean hasRows) {
+    LedgerEntry entry =
+        new LedgerEntry(name, Ascii.truncate(id.toString(), MAX_DETAIL_LENGTH, "..."));
+    if (hasRows && !transaction.tryUpdateLedger(List.of(), List.of(entry))) {
+      throw createConflict();
+    }
     transaction.prepare(name);
   }
 

@@ -16,6 +16,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.source.wire.OwnerCall;
 import java.time.Duration;
@@ -39,6 +40,8 @@ public final class OwnerAmendments implements AutoCloseable {
 
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(10);
+
   private record OpenAttempt(LockedDocument document, long startNanos) {}
 
   /** A prepared attempt. Its future completes when {@link #endPrepare} may be called. */
@@ -57,9 +60,12 @@ public final class OwnerAmendments implements AutoCloseable {
   private volatile @Nullable AttemptRegistry registry;
 
   private volatile boolean isStreaming;
+  private volatile boolean isLedgerMissing;
+  private long lastCompactionNanos;
 
   public OwnerAmendments(CaptureEnvironment environment) {
     this.environment = environment;
+    lastCompactionNanos = environment.clock().getAsLong();
   }
 
   /** A source without amendments never opens it. */
@@ -79,8 +85,17 @@ public final class OwnerAmendments implements AutoCloseable {
     return resolver;
   }
 
+  /** Follows {@link #bindCluster}. */
+  public Reconciler createReconciler() {
+    return new Reconciler(environment, this::getWriter, requireNonNull(resolver));
+  }
+
   /** Accepts calls, until {@link #endSession}. */
   public void beginSession(AttemptRegistry sessionRegistry) {
+    if (isLedgerMissing) {
+      isLedgerMissing = false;
+      throw new ContinuityException("the table of its amendments' ids has been emptied or dropped");
+    }
     registry = sessionRegistry;
     isStreaming = true;
   }
@@ -96,6 +111,10 @@ public final class OwnerAmendments implements AutoCloseable {
       return finishAttempt(attemptId, isCommitted)
           ? OwnerCall.encodeResponse(new byte[0])
           : OwnerCall.encodeRefusal();
+    }
+    if (call instanceof OwnerCall.Reconcile decision && resolver != null) {
+      return OwnerCall.encodeResponse(
+          Codecs.encode(createReconciler().applyDecision(decision)::write));
     }
     if (!isStreaming) {
       return OwnerCall.encodeRefusal();
@@ -120,7 +139,8 @@ public final class OwnerAmendments implements AutoCloseable {
           Codecs.writeList(output, listAffectedData(query), UnmappedData::write);
       case OwnerCall.ListWriteRules _ ->
           Codecs.writeList(output, getWriter().listWriteRules(), WriteRule::write);
-      case OwnerCall.Finish _ -> throw new IllegalArgumentException("Finish needs no session");
+      case OwnerCall.Finish _, OwnerCall.Reconcile _ ->
+          throw new IllegalArgumentException(call + " needs no session");
     }
     return output.toByteArray();
   }
@@ -170,7 +190,9 @@ public final class OwnerAmendments implements AutoCloseable {
     }
     try (LockedDocument document = open == null ? beginTransaction(id) : open.document()) {
       List<DocumentChange> stored = call.changes().stream().map(document::writeChange).toList();
-      document.prepare(names.formatName(attemptId));
+      document.prepare(
+          names.formatName(attemptId),
+          stored.stream().anyMatch(change -> !change.rows().isEmpty()));
       return new PendingRelease(
           attemptId,
           session.addPrepared(attemptId, document.getSelection(), environment.clock().getAsLong()),
@@ -244,7 +266,7 @@ public final class OwnerAmendments implements AutoCloseable {
   private void checkChanges(List<DocumentChange> changes) {
     try (LockedDocument document = beginTransaction(changes.getFirst().id())) {
       for (DocumentChange change : changes) {
-        var _ = document.writeChange(change);
+        document.writeChange(change);
       }
     } catch (DocfedException e) {
       if (e.getCode() != ErrorCode.VERSION_CONFLICT) {
@@ -263,12 +285,20 @@ public final class OwnerAmendments implements AutoCloseable {
     }
   }
 
-  /** Ends the attempts whose mediators have not. Call it about once a second, in every state. */
+  /**
+   * Ends the attempts whose mediators have not, and compacts the ledger. Call it about once a
+   * second, in every state.
+   */
   public void expireAttempts() {
     expireAttempts(LOCK_EXPIRY, AttemptResolver.DECISION_TIMEOUT);
     AttemptResolver bound = resolver;
     if (bound != null) {
       runOrLog(() -> bound.resolveAbandonedAttempts(registry));
+    }
+    long nanos = environment.clock().getAsLong();
+    if (isStreaming && nanos - lastCompactionNanos >= COMPACTION_INTERVAL.toNanos()) {
+      lastCompactionNanos = nanos;
+      runOrLog(() -> isLedgerMissing = !createReconciler().compactLedger());
     }
   }
 
@@ -296,7 +326,7 @@ public final class OwnerAmendments implements AutoCloseable {
       action.run();
     } catch (DocfedException e) {
       LOG.debug(
-          "Cannot end the prepared transactions of {} yet: {}",
+          "Cannot clean up after the amendments of {} yet: {}",
           environment.source(),
           e.getMessage());
     }

@@ -1,8 +1,5 @@
 package io.docfed.cli.source;
 
-import com.google.common.collect.Lists;
-import io.docfed.cli.io.CommandException;
-import io.docfed.model.Suggestions;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
@@ -18,7 +15,8 @@ import picocli.CommandLine.Parameters;
 /** {@code docfed source release}. */
 @Command(
     name = "release",
-    description = "Remove the replication slots and the publication from a live source's database.")
+    description =
+        "Remove the replication slots, the publication and the ledger from a live source's database.")
 public final class ReleaseCommand implements Callable<Integer> {
   @Option(
       names = "--config",
@@ -33,16 +31,7 @@ public final class ReleaseCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Federation federation = FederationLoader.load(file);
-    Source source = federation.findSource(sourceName);
-    if (source == null || !source.isLive()) {
-      throw new CommandException(
-          "%s has no live source %s%s"
-              .formatted(
-                  file,
-                  sourceName,
-                  Suggestions.suggestName(
-                      sourceName, Lists.transform(federation.listLiveSources(), Source::name))));
-    }
+    Source source = ReconcileCommand.getLiveSource(federation, sourceName, file);
     List<String> steps =
         CaptureProvider.forSource(federation.getSchema(), source).releaseResources();
     steps.forEach(step -> System.out.println(source + ": " + step));

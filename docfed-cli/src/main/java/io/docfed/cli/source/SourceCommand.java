@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "source",
     description = "Work with the database of one source.",
-    subcommands = {RebaselineCommand.class, ReleaseCommand.class})
+    subcommands = {RebaselineCommand.class, ReconcileCommand.class, ReleaseCommand.class})
 public final class SourceCommand {
   private static final String PASSWORD_VARIABLE = "PGPASSWORD";
 

@@ -3,6 +3,7 @@ package io.docfed.commitlog.capture;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
 import io.docfed.model.Deadline;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -24,6 +25,12 @@ public interface CaptureLog {
 
   /** Returns the mirrors as of a snapshot that has not expired. */
   Map<String, MirrorHead> readHeads(long snapshot, Deadline deadline);
+
+  /**
+   * Returns the next attempts that have changed the source, from the commit firstNumber on. The
+   * result is empty only if no other had committed before the call. They never expire.
+   */
+  List<CommittedAttempt> readAttempts(String sourceName, long firstNumber, Deadline deadline);
 
   /** Returns the condition of a head. */
   MirrorCondition readCondition(String sourceName, MirrorHead head, Deadline deadline);

@@ -17,7 +17,9 @@ public record CaptureStatus(String nodeName, Phase phase, String detail, long re
     CONNECTING,
     LOADING,
     STREAMING,
-    RESYNCHRONIZING
+    RESYNCHRONIZING,
+    /** The database and the log disagree about an amendment, and an operator must decide. */
+    DIVERGED
   }
 
   void write(ByteWriter output) {

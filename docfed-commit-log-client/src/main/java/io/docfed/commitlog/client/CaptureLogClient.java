@@ -6,11 +6,13 @@ import io.docfed.commitlog.capture.CaptureChunk;
 import io.docfed.commitlog.capture.CaptureLog;
 import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureState;
+import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.Deadline;
+import java.util.List;
 import java.util.Map;
 
 /** Sends the commands and queries of live sources through a client's connection. */
@@ -34,6 +36,13 @@ record CaptureLogClient(CommitLog log, LogConnection connection) implements Capt
   @Override
   public Map<String, MirrorHead> readHeads(long snapshot, Deadline deadline) {
     return connection.query(new Query.MirrorHeadsAt(snapshot), snapshot, deadline);
+  }
+
+  @Override
+  public List<CommittedAttempt> readAttempts(
+      String sourceName, long firstNumber, Deadline deadline) {
+    return connection.query(
+        new Query.Attempts(sourceName, firstNumber), log.readSnapshot(deadline).number(), deadline);
   }
 
   @Override

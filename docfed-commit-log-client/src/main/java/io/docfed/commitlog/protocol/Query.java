@@ -6,6 +6,7 @@ import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogExpiry;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.capture.CaptureState;
+import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.model.id.DocumentId;
@@ -60,6 +61,7 @@ public sealed interface Query<R> {
       case 23 -> new CaptureStates();
       case 26 -> new MirrorHeadsAt(input.readVarLong());
       case 27 -> new MirrorConditionAt(input.readString(), input.readVarLong());
+      case 28 -> new Attempts(input.readString(), input.readVarLong());
       case 40 -> new ExpiryProgress(input.readVarLong());
       case 41 -> new ExpiredVersion(DocumentId.read(input));
       case 42 -> new MissingValues(MissingValues.readHashes(input));
@@ -218,6 +220,21 @@ public sealed interface Query<R> {
     @Override
     public MirrorCondition readAnswer(ByteReader input) {
       return MirrorCondition.read(input);
+    }
+  }
+
+  /** A page of the attempts that have changed a live source, from a commit number on. */
+  record Attempts(String sourceName, long firstNumber) implements Query<List<CommittedAttempt>> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(28);
+      output.writeString(sourceName);
+      output.writeVarLong(firstNumber);
+    }
+
+    @Override
+    public List<CommittedAttempt> readAnswer(ByteReader input) {
+      return Codecs.readList(input, CommittedAttempt::read);
     }
   }
 

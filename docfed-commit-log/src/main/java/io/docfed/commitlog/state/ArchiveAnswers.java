@@ -93,6 +93,11 @@ public final class ArchiveAnswers {
               output, archive.getCaptures().readHeads(snapshot), (_, head) -> head.write(output));
       case Query.MirrorConditionAt(String sourceName, long number) ->
           output.writeBytes(archive.getCaptures().readEncodedCondition(sourceName, number));
+      case Query.Attempts(String sourceName, long firstNumber) ->
+          Codecs.writeList(
+              output,
+              archive.getCaptures().listEncodedAttempts(sourceName, firstNumber, MAX_PAGE_RECORDS),
+              (attempt, _) -> output.writeBytes(attempt));
       case Query.ChunkContent(ChangePart.Captured part) ->
           output.writeByteArray(archive.getCaptures().readChange(part));
       case Query.History history -> writeRecords(loadHistory(archive, history), output);

@@ -54,6 +54,20 @@ final class CaptureArchive {
         LeaderTime.readClocks(), Maps.transformValues(state.captures, CaptureState::head));
   }
 
+  List<byte[]> listEncodedAttempts(String sourceName, long firstNumber, int limit) {
+    byte[] prefix = Table.ATTEMPTS.createKey(sourceName);
+    long endNumber = state.position.number() + 1;
+    return store
+        .scanKeys(
+            Table.appendNumber(prefix, Math.min(firstNumber, endNumber)),
+            Table.appendNumber(prefix, endNumber),
+            false,
+            limit)
+        .stream()
+        .map(key -> requireNonNull(store.get(key)))
+        .toList();
+  }
+
   /** A mirror's head at a snapshot is the one that its next commit has superseded. */
   Map<String, MirrorHead> readHeads(long snapshot) {
     Map<String, MirrorHead> heads = new HashMap<>();

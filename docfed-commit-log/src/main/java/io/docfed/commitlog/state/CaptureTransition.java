@@ -4,13 +4,16 @@ import com.google.common.primitives.Longs;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.TransactionRequest;
 import io.docfed.commitlog.capture.CaptureChunk;
 import io.docfed.commitlog.capture.CaptureLog;
 import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureState;
+import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.commitlog.capture.LeaderTime;
 import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.io.Codecs;
 import io.docfed.storage.KeyValueStore;
 import java.util.Arrays;
@@ -116,6 +119,21 @@ final class CaptureTransition {
                       new MirrorHead(
                           LeaderTime.UNKNOWN, number, capture.head().conditionCommit())));
             });
+  }
+
+  /** Lists the attempt under each live source that it changes. */
+  void indexAttempt(CommittedAttempt attempt, List<TransactionRequest> requests) {
+    requests.stream()
+        .flatMap(request -> request.writes().stream())
+        .flatMap(write -> write.parts().stream())
+        .map(part -> Shard.parseSourceName(part.shardName()))
+        .distinct()
+        .filter(state.captures::containsKey)
+        .forEach(
+            sourceName ->
+                put(
+                    Table.appendNumber(Table.ATTEMPTS.createKey(sourceName), attempt.firstNumber()),
+                    Codecs.encode(attempt::write)));
   }
 
   private void supersedeHead(String sourceName, MirrorHead head, long number) {

@@ -35,6 +35,8 @@ enum Table {
   DEFINITIONS('n'),
   /** Source name to its {@link io.docfed.commitlog.capture.CaptureState}. */
   CAPTURES('c'),
+  /** Source name and commit number to a {@link io.docfed.commitlog.capture.CommittedAttempt}. */
+  ATTEMPTS('t'),
   /** Document id to the last small capture that kept its header's existence. */
   CAPTURE_HEADS('w'),
   /** Document id and the id of a bulk capture's chunk, committed or not, to the kind of change. */

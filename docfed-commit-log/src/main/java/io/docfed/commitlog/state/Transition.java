@@ -15,6 +15,7 @@ import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.TransactionRequest;
 import io.docfed.commitlog.capture.CaptureChunk;
 import io.docfed.commitlog.capture.CaptureRequest;
+import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.id.DocumentId;
@@ -181,6 +182,8 @@ final class Transition {
     if (!attemptId.isEmpty()) {
       putNumber(
           Table.AMENDMENTS.createKey(AmendmentBatch.formatAttemptKey(attemptId)), firstNumber);
+      new CaptureTransition(archive, state, imports, writes)
+          .indexAttempt(new CommittedAttempt(attemptId, firstNumber, requests.size()), requests);
     }
     return new Decision.Accepted(firstNumber);
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of a live source, for operators.
  *
- * @param state {@code loading}, {@code streaming}, {@code lagging}, {@code resynchronizing} or
- *     {@code disconnected}
+ * @param state {@code loading}, {@code streaming}, {@code lagging}, {@code resynchronizing}, {@code
+ *     diverged} or {@code disconnected}
  * @param node the node that holds, or last held, the capture lease
  * @param lagMs an upper bound of how far the mirror is behind its database, or null if none is
  *     known
@@ -68,6 +68,7 @@ public record LiveSourceStatus(
           status.detail().isEmpty() && !condition.isAvailable() ? "loading" : "disconnected";
       case LOADING -> "loading";
       case RESYNCHRONIZING -> "resynchronizing";
+      case DIVERGED -> "diverged";
       case STREAMING -> isStale ? "lagging" : "streaming";
     };
   }

@@ -20,6 +20,12 @@ public record Shard(int index, Source source, int number) {
         : source.name() + ".s" + number;
   }
 
+  /** Returns the source of a {@link #getName}. A source's name has no period. */
+  public static String parseSourceName(String shardName) {
+    int end = shardName.indexOf('.');
+    return end < 0 ? shardName : shardName.substring(0, end);
+  }
+
   public ShardRange getRange() {
     return source.ranges().get(getRangeIndex());
   }

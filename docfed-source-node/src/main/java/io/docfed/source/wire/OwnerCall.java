@@ -166,6 +166,46 @@ public sealed interface OwnerCall<R> {
     }
   }
 
+  /**
+   * Applies an operator's decision to a diverged source.
+   *
+   * @param versions the commit numbers of the lost amendments that the action is for, or none for
+   *     all. Each stands for its whole batch
+   * @param keepsNewer whether to accept the database's amendments that the log lacks
+   */
+  record Reconcile(Action action, List<Long> versions, boolean keepsNewer)
+      implements OwnerCall<Reconcile.Report> {
+    /** What becomes of an amendment that the database lacks. */
+    public enum Action {
+      NONE,
+      REAPPLY,
+      DISCARD
+    }
+
+    /** Describes what remains undecided: the amendments that the database and the log lack. */
+    public record Report(List<String> lostLines, List<String> newerLines) {
+      public void write(ByteWriter output) {
+        Codecs.writeList(output, lostLines, (line, _) -> output.writeString(line));
+        Codecs.writeList(output, newerLines, (line, _) -> output.writeString(line));
+      }
+    }
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(7);
+      output.writeByte(action.ordinal());
+      Codecs.writeList(output, versions, (version, _) -> output.writeVarLong(version));
+      output.writeBoolean(keepsNewer);
+    }
+
+    @Override
+    public Report readResult(Schema schema, ByteReader input) {
+      return new Report(
+          Codecs.readList(input, ByteReader::readString),
+          Codecs.readList(input, ByteReader::readString));
+    }
+  }
+
   static OwnerCall<?> read(ByteReader input) {
     int tag = input.readByte();
     return switch (tag) {
@@ -180,6 +220,11 @@ public sealed interface OwnerCall<R> {
       case 4 -> new CheckChanges(Codecs.readList(input, DocumentChange::read));
       case 5 -> new ListAffectedData(input.readString(), DocumentChange.read(input));
       case 6 -> new ListWriteRules();
+      case 7 ->
+          new Reconcile(
+              Reconcile.Action.values()[input.readByte()],
+              Codecs.readList(input, ByteReader::readVarLong),
+              input.readBoolean());
       default -> throw new IllegalArgumentException("unknown tag " + tag + " of an OwnerCall");
     };
   }

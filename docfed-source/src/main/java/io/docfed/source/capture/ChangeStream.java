@@ -52,6 +52,14 @@ public interface ChangeStream extends AutoCloseable {
   void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer);
 
   /**
+   * Like {@link OwnerWriter#readLedger}, on the server of this stream's reads. Called only for a
+   * source that has had {@code amendments: true}.
+   */
+  default List<LedgerEntry> readLedger() {
+    return List.of();
+  }
+
+  /**
    * Verifies that the database still serves this stream, and returns the size of the change log
    * that it retains for it. Called every two seconds.
    */

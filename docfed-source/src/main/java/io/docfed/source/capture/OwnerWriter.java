@@ -26,6 +26,17 @@ public interface OwnerWriter extends AutoCloseable {
   /** Commits or rolls back a prepared transaction, unless the database has none with the name. */
   void finishPrepared(String name, boolean commits);
 
+  /**
+   * Returns the committed entries of all clusters at one moment, or none if the table is absent.
+   */
+  List<LedgerEntry> readLedger();
+
+  /**
+   * Creates the ledger's table if it is absent, and commits {@link Transaction#tryUpdateLedger}
+   * alone.
+   */
+  boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added);
+
   List<WriteRule> listWriteRules();
 
   /** Discards the idle connections and all knowledge of the tables, as after a failover or DDL. */
@@ -58,6 +69,15 @@ public interface OwnerWriter extends AutoCloseable {
     List<UnmappedData> listAffectedData(DocumentChange change);
 
     /**
+     * Deletes and then inserts entries. Returns false if no entry equals a removed one, or if the
+     * name of an added one exists. The caller must then close the transaction.
+     */
+    boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added);
+
+    /** Commits without a prepare, so that the stream has an ordinary transaction. */
+    void commit();
+
+    /**
      * Makes the transaction durable and keeps its locks. Its commit is streamed with a {@link
      * ChangeEvent.Barrier} that has the name as its token. After a failure it may be prepared too.
      *
@@ -65,7 +85,7 @@ public interface OwnerWriter extends AutoCloseable {
      */
     void prepare(String name);
 
-    /** Rolls the transaction back, unless it is prepared. */
+    /** Rolls the transaction back, unless it is prepared or committed. */
     @Override
     void close();
   }

@@ -8,7 +8,7 @@ const COLUMNS = [
 ];
 
 /** The style of each state that is not a transition. @type {Record<string, string>} */
-const STYLES = { streaming: "ready", disconnected: "down" };
+const STYLES = { streaming: "ready", diverged: "down", disconnected: "down" };
 
 /** The counters are absent for a user with a row filter. @param {LiveSource} status */
 function listCells({ source, node, state, reason, lag_ms, retained_wal_bytes, invalid_row_count }) {

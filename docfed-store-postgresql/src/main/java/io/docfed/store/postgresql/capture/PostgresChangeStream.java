@@ -7,6 +7,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
+import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.TableScan;
 import io.docfed.store.postgresql.table.Sql;
 import java.nio.ByteBuffer;
@@ -43,6 +44,7 @@ final class PostgresChangeStream implements ChangeStream {
   private final ReplicationReader reader;
   private final CatalogFingerprint fingerprint;
   private final ReplicationSlots slots;
+  private final LedgerTable ledger;
   private final long clusterId;
   private final Start start;
   private final TableScan<ControlConnection> scan;
@@ -57,8 +59,10 @@ final class PostgresChangeStream implements ChangeStream {
       ReplicationReader reader,
       CatalogFingerprint fingerprint,
       ReplicationSlots slots,
+      LedgerTable ledger,
       long clusterId,
       Start start) {
+    this.ledger = ledger;
     this.control = control;
     this.reader = reader;
     this.fingerprint = fingerprint;
@@ -229,6 +233,11 @@ final class PostgresChangeStream implements ChangeStream {
       }
       table.getMapper().deliverRow(texts, consumer);
     }
+  }
+
+  @Override
+  public List<LedgerEntry> readLedger() {
+    return control.call(ledger::readEntries);
   }
 
   /** After a failover, the deposed primary may still serve the open connections. */

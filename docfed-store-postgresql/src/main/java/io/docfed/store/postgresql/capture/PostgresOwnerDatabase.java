@@ -104,6 +104,7 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
               reader,
               new CatalogFingerprint(database, publication),
               slots,
+              LedgerTable.forPublication(publication),
               clusterId,
               start);
       reader.startStream(start.position(), publication.name());
@@ -120,12 +121,12 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
 
   @Override
   public OwnerWriter openWriter() {
-    return new PostgresOwnerWriter(database, publication.name());
+    return new PostgresOwnerWriter(database, publication);
   }
 
   /** Only the commit log knows whether they must commit. */
   private void checkNothingPrepared() {
-    try (PostgresOwnerWriter writer = new PostgresOwnerWriter(database, publication.name())) {
+    try (PostgresOwnerWriter writer = new PostgresOwnerWriter(database, publication)) {
       List<String> names = Lists.transform(writer.listPreparedNames(), writer::quoteName);
       if (!names.isEmpty()) {
         throw database.createError(
@@ -143,6 +144,7 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
           connection -> {
             List<String> steps = new ArrayList<>(slots.dropAllSlots(connection, database));
             publication.drop(connection).ifPresent(steps::add);
+            LedgerTable.forPublication(publication).drop(connection).ifPresent(steps::add);
             return steps;
           });
     }

@@ -9,6 +9,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.table.MappedTable;
@@ -47,15 +48,20 @@ final class PostgresOwnerWriter implements OwnerWriter {
 
   private final MappedDatabase database;
   private final String namePrefix;
+  private final LedgerTable ledger;
   private final Semaphore permits = new Semaphore(MAX_OPEN_TRANSACTIONS, true);
   private final Deque<Connection> idleConnections = new ArrayDeque<>();
   private volatile @Nullable Binding binding;
   private boolean isClosed;
 
-  /** The objectName is that of the source's publication. */
-  PostgresOwnerWriter(MappedDatabase database, String objectName) {
+  PostgresOwnerWriter(MappedDatabase database, Publication publication) {
     this.database = database;
-    namePrefix = objectName + ":";
+    namePrefix = publication.name() + ":";
+    ledger = LedgerTable.forPublication(publication);
+  }
+
+  LedgerTable getLedger() {
+    return ledger;
   }
 
   MappedDatabase getDatabase() {
@@ -144,6 +150,23 @@ final class PostgresOwnerWriter implements OwnerWriter {
             }
             throw e;
           }
+        });
+  }
+
+  @Override
+  public List<LedgerEntry> readLedger() {
+    return call(ledger::readEntries);
+  }
+
+  @Override
+  public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
+    return call(
+        connection -> {
+          ledger.createIfAbsent(connection);
+          Sql.of("BEGIN").execute(connection);
+          boolean isUpdated = ledger.tryUpdate(connection, removed, added);
+          Sql.of(isUpdated ? "COMMIT" : "ROLLBACK").execute(connection);
+          return isUpdated;
         });
   }
 

@@ -14,6 +14,7 @@ import io.docfed.model.change.RowSelection;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
+import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.table.Sql;
@@ -48,7 +49,7 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
   private final DocumentId id;
   private final List<RowStatements> tables;
   private @Nullable Connection connection;
-  private boolean isPrepared;
+  private boolean hasEnded;
 
   /** The connection is in a transaction, and goes back to the writer at the end. */
   PostgresTransaction(
@@ -222,6 +223,17 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
   }
 
   @Override
+  public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
+    return call(session -> writer.getLedger().tryUpdate(session, removed, added));
+  }
+
+  @Override
+  public void commit() {
+    call(session -> executeAll(session, List.of(Sql.of("COMMIT"))));
+    hasEnded = true;
+  }
+
+  @Override
   public void prepare(String name) {
     call(
         session -> {
@@ -232,7 +244,7 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
                         Sql.quoteLiteral(PgOutputDecoder.BARRIER_PREFIX),
                         Sql.quoteLiteral(name),
                         writer.quoteName(name)));
-            isPrepared = true;
+            hasEnded = true;
             // A cancelled wait for a synchronous standby only warns.
             for (SQLWarning warning = statement.getWarnings();
                 warning != null;
@@ -256,7 +268,7 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
   @Override
   public void close() {
     if (connection != null) {
-      writer.endTransaction(connection, !isPrepared);
+      writer.endTransaction(connection, !hasEnded);
       connection = null;
     }
   }

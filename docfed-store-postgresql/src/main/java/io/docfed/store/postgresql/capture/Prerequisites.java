@@ -123,6 +123,9 @@ final class Prerequisites {
                 .queryStrings(connection));
       }
     }
+    if (checksWrites) {
+      problems.addAll(LedgerTable.forPublication(publication).listProblems(connection));
+    }
     String statements = publication.formatMissingStatements(connection, tables);
     if (!statements.isEmpty() && !publication.isCreatable(connection, tables)) {
       problems.add(

@@ -1,0 +1,192 @@
+package io.docfed.capture.amendment;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import io.docfed.commitlog.capture.CommittedAttempt;
+import io.docfed.source.capture.LedgerEntry;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One cluster's entries of a database's ledger, compared with the log. It has an entry for each
+ * attempt that the database holds, except for those that the watermark covers. See
+ * journal/live-divergence.md.
+ */
+final class Ledger {
+  /** A comparison ends at so many lost attempts. Later ones are found once those are settled. */
+  static final int MAX_LOST_COUNT = 1000;
+
+  /**
+   * The database holds every attempt of the log up to one.
+   *
+   * @param number the first commit number of that attempt, or any number if attemptId is ""
+   * @param isProven false if the ledger was missing, so that the database may hold attempts that
+   *     have no entry
+   */
+  record Watermark(long number, String attemptId, boolean isProven) {
+    private static final Watermark UNKNOWN = new Watermark(0, "", false);
+
+    String format() {
+      return number + ":" + attemptId + ":" + isProven;
+    }
+
+    static Watermark parse(String detail) {
+      List<String> parts = Splitter.on(':').splitToList(detail);
+      Long number = parts.size() == 3 ? Longs.tryParse(parts.getFirst()) : null;
+      return number == null || number < 0
+          ? UNKNOWN
+          : new Watermark(number, parts.get(1), Boolean.parseBoolean(parts.get(2)));
+    }
+  }
+
+  /** A compare-and-set of entries. */
+  record Update(List<LedgerEntry> removed, List<LedgerEntry> added) {}
+
+  private final AttemptResolver names;
+  private final @Nullable LedgerEntry watermarkEntry;
+  private final Watermark watermark;
+
+  /** By attempt id. After the comparison, only those that the log lacks remain. */
+  private final Map<String, LedgerEntry> unknownEntries = new LinkedHashMap<>();
+
+  /** The entries of the attempts before the first lost one. */
+  private final List<LedgerEntry> coveredEntries = new ArrayList<>();
+
+  private final List<CommittedAttempt> lostAttempts = new ArrayList<>();
+  private Watermark nextWatermark;
+  private boolean hasUnknownWatermark;
+
+  /**
+   * Compares entries with the log, which must be read after them.
+   *
+   * @param attemptReader returns the next attempts from a commit number on
+   */
+  Ledger(
+      AttemptResolver names,
+      List<LedgerEntry> entries,
+      LongFunction<List<CommittedAttempt>> attemptReader) {
+    this.names = names;
+    for (LedgerEntry entry : entries) {
+      String attemptId = names.parseAttemptId(entry.name());
+      if (attemptId != null) {
+        unknownEntries.put(attemptId, entry);
+      }
+    }
+    watermarkEntry = unknownEntries.remove("");
+    watermark =
+        watermarkEntry == null ? Watermark.UNKNOWN : Watermark.parse(watermarkEntry.detail());
+    nextWatermark = watermark;
+    hasUnknownWatermark = !watermark.attemptId().isEmpty();
+    for (List<CommittedAttempt> page = attemptReader.apply(watermark.number());
+        !page.isEmpty();
+        page = attemptReader.apply(page.getLast().firstNumber() + 1)) {
+      for (CommittedAttempt attempt : page) {
+        compareAttempt(attempt);
+        if (lostAttempts.size() == MAX_LOST_COUNT) {
+          unknownEntries.clear();
+          return;
+        }
+      }
+    }
+  }
+
+  private void compareAttempt(CommittedAttempt attempt) {
+    if (attempt.firstNumber() == watermark.number()
+        && (watermark.attemptId().isEmpty() || watermark.attemptId().equals(attempt.attemptId()))) {
+      hasUnknownWatermark = false;
+      return;
+    }
+    LedgerEntry entry = unknownEntries.remove(attempt.attemptId());
+    if (entry == null) {
+      lostAttempts.add(attempt);
+    } else if (lostAttempts.isEmpty()) {
+      coveredEntries.add(entry);
+      nextWatermark =
+          new Watermark(attempt.firstNumber(), attempt.attemptId(), watermark.isProven());
+    }
+  }
+
+  boolean hasWatermark() {
+    return watermarkEntry != null;
+  }
+
+  boolean isProven() {
+    return watermark.isProven();
+  }
+
+  /** Returns the log's attempts without an entry, in commit order. */
+  List<CommittedAttempt> getLostAttempts() {
+    return lostAttempts;
+  }
+
+  /** Describes the database's attempts that the log lacks. */
+  List<String> describeNewerAttempts() {
+    List<String> lines = new ArrayList<>();
+    if (hasUnknownWatermark) {
+      lines.add(
+          "amendments up to version %d of the history before a restore of the cluster"
+              .formatted(watermark.number()));
+    }
+    unknownEntries
+        .values()
+        .forEach(entry -> lines.add("an amendment of document " + entry.detail()));
+    return lines;
+  }
+
+  boolean agreesWithLog() {
+    return lostAttempts.isEmpty() && unknownEntries.isEmpty() && !hasUnknownWatermark;
+  }
+
+  /** Returns the update that writes the watermark, and deletes the entries that it then covers. */
+  @Nullable Update findCompaction() {
+    Watermark next =
+        new Watermark(
+            nextWatermark.number(),
+            nextWatermark.attemptId(),
+            watermark.isProven() || lostAttempts.isEmpty());
+    return hasUnknownWatermark || (hasWatermark() && next.equals(watermark))
+        ? null
+        : createUpdate(coveredEntries, next, List.of());
+  }
+
+  /**
+   * Returns the update that adds entries for lost attempts. It fails if the watermark has moved,
+   * because it may cover them by now.
+   */
+  Update addAttempts(List<CommittedAttempt> attempts) {
+    return createUpdate(
+        List.of(),
+        watermark,
+        Lists.transform(
+            attempts,
+            attempt ->
+                new LedgerEntry(
+                    names.formatName(attempt.attemptId()), "version " + attempt.firstNumber())));
+  }
+
+  /** Returns the update after which the ledger has no attempt that the log lacks. */
+  Update removeNewerAttempts(long headNumber) {
+    return createUpdate(
+        List.copyOf(unknownEntries.values()),
+        hasUnknownWatermark
+            ? new Watermark(Math.min(watermark.number(), headNumber), "", watermark.isProven())
+            : watermark,
+        List.of());
+  }
+
+  private Update createUpdate(List<LedgerEntry> removed, Watermark next, List<LedgerEntry> added) {
+    return new Update(
+        Lists.newArrayList(
+            Iterables.concat(
+                watermarkEntry == null ? List.of() : List.of(watermarkEntry), removed)),
+        Lists.newArrayList(
+            Iterables.concat(
+                List.of(new LedgerEntry(names.formatName(""), next.format())), added)));
+  }
+}

@@ -1,0 +1,158 @@
+package io.docfed.capture.amendment;
+
+import io.docfed.capture.CaptureEnvironment;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.FragmentView;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.RowKey;
+import io.docfed.model.change.RowSelection;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One committed amendment's rows at a source whose database lacks them. */
+final class LostChange {
+  private final CaptureEnvironment environment;
+  private final DocumentId id;
+  private final SortedMap<RowKey, RowChange> changesByKey = new TreeMap<>();
+
+  LostChange(CaptureEnvironment environment, Commit.Amendment amendment) {
+    this.environment = environment;
+    id = amendment.documentId();
+    for (ShardChange part : amendment.changes()) {
+      if (Shard.parseSourceName(part.shardName()).equals(environment.source().name())) {
+        part.change().rows().stream()
+            .filter(row -> findView(row) != null)
+            .forEach(row -> changesByKey.put(RowKey.ofChange(id, row), row));
+      }
+    }
+  }
+
+  /** Returns null if a later definition has removed the fragment from the source. */
+  private @Nullable FragmentView findView(RowChange change) {
+    return environment.source().views().stream()
+        .filter(view -> view.fragment().index() == change.fragmentIndex())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Writes the change again. It keeps the fields that the amendment did not change.
+   *
+   * @param overwrites whether to also replace values that differ from the before-images
+   * @throws DocfedException VERSION_CONFLICT for such a value otherwise
+   */
+  void writeRows(LockedDocument document, boolean overwrites) {
+    document.writeChange(rebaseChange(document, overwrites));
+    // The logged rows include what triggers wrote, and those triggers have now run a second time.
+    DocumentChange correction = rebaseChange(document, true);
+    if (!correction.rows().isEmpty()) {
+      document.writeChange(correction);
+    }
+  }
+
+  private DocumentChange rebaseChange(LockedDocument document, boolean overwrites) {
+    RowChange header = changesByKey.get(RowKey.ofHeader(id));
+    boolean deletesDocument =
+        header != null
+            && header.after() == null
+            && environment.source().views().getFirst().listsAllDocuments();
+    SortedMap<RowKey, Row> currentRows =
+        document.lockRows(
+            deletesDocument
+                ? RowSelection.ofDocument(id)
+                : RowSelection.ofKeys(id, changesByKey.keySet()));
+    List<RowChange> rows = new ArrayList<>();
+    for (Map.Entry<RowKey, RowChange> entry : changesByKey.entrySet()) {
+      RowChange change = entry.getValue();
+      Row current = currentRows.get(entry.getKey());
+      if (!overwrites && !matchesBeforeImage(change, current)) {
+        throw createConflict(entry.getKey());
+      }
+      Row after = computeRow(change, current);
+      if (!Objects.equals(current, after)) {
+        rows.add(new RowChange(change.fragmentIndex(), current, after));
+      }
+    }
+    currentRows.forEach(
+        (key, row) -> {
+          if (deletesDocument && !changesByKey.containsKey(key)) {
+            if (!overwrites) {
+              throw createConflict(key);
+            }
+            rows.add(new RowChange(key.fragmentIndex(), row, null));
+          }
+        });
+    return new DocumentChange(id, rows);
+  }
+
+  /** Returns the fields that an update has changed, or all of an inserted or deleted row. */
+  private List<Field> listChangedFields(RowChange change) {
+    Row before = change.before();
+    return Objects.requireNonNull(findView(change)).fields().stream()
+        .filter(field -> !field.equals(Schema.VERSION_FIELD))
+        .filter(
+            field ->
+                change.after() == null
+                    ? Objects.requireNonNull(before).hasField(field)
+                    : change.setsField(field))
+        .toList();
+  }
+
+  private boolean matchesBeforeImage(RowChange change, @Nullable Row current) {
+    Row before = change.before();
+    if (before == null || current == null) {
+      return current == null
+          && (before == null || change.after() == null || listChangedFields(change).isEmpty());
+    }
+    return listChangedFields(change).stream()
+        .allMatch(field -> Objects.equals(before.get(field), current.get(field)));
+  }
+
+  private @Nullable Row computeRow(RowChange change, @Nullable Row current) {
+    Row after = change.after();
+    List<Field> fields = listChangedFields(change);
+    if (after == null) {
+      return null;
+    }
+    if (fields.isEmpty() && change.before() != null) {
+      // Only the header's version has changed.
+      return current;
+    }
+    FragmentView view = Objects.requireNonNull(findView(change));
+    Row row = current == null ? new Row(new Object[view.fragment().rowWidth()]) : current;
+    for (Field field : current == null ? view.fields() : fields) {
+      row = field.equals(Schema.VERSION_FIELD) ? row : row.with(field, after.get(field));
+    }
+    return row;
+  }
+
+  private DocfedException createConflict(RowKey key) {
+    return new DocfedException(
+        ErrorCode.VERSION_CONFLICT,
+        "the database's %s differs from the one that was amended"
+            .formatted(
+                key.isHeader()
+                    ? "header"
+                    : "row %s of %s"
+                        .formatted(
+                            key.itemKey(),
+                            environment
+                                .federation()
+                                .getSchema()
+                                .getFragment(key.fragmentIndex()))));
+  }
+}

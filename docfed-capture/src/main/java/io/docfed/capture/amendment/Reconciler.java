@@ -1,0 +1,282 @@
+package io.docfed.capture.amendment;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.capture.CaptureEnvironment;
+import io.docfed.commitlog.AmendmentBatch;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.capture.CommittedAttempt;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.id.DocumentId;
+import io.docfed.source.capture.ChangeStream;
+import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.LedgerEntry;
+import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.wire.OwnerCall.Reconcile;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a database and the log agree about the amendments. It keeps no state, and each of its
+ * writes is conditional on the {@link Ledger}, so any node may run it at any time.
+ */
+public final class Reconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+
+  /** The failures of a write that repeating it does not end. */
+  private static final Set<ErrorCode> REFUSAL_CODES =
+      Set.of(
+          ErrorCode.VERSION_CONFLICT,
+          ErrorCode.ALREADY_EXISTS,
+          ErrorCode.INVALID_REQUEST,
+          ErrorCode.LIMIT_EXCEEDED,
+          ErrorCode.SOURCE_ERROR);
+
+  private enum WriteMode {
+    /** Tries the write, and rolls it back. */
+    DRY_RUN,
+    IF_UNCHANGED,
+    OVERWRITE
+  }
+
+  private final CaptureEnvironment environment;
+  private final Supplier<OwnerWriter> writer;
+  private final AttemptResolver names;
+
+  Reconciler(CaptureEnvironment environment, Supplier<OwnerWriter> writer, AttemptResolver names) {
+    this.environment = environment;
+    this.writer = writer;
+    this.names = names;
+  }
+
+  private List<CommittedAttempt> readAttempts(long firstNumber) {
+    return environment
+        .log()
+        .getCaptureLog()
+        .readAttempts(environment.source().name(), firstNumber, environment.lifetime());
+  }
+
+  private Ledger compareEntries(List<LedgerEntry> entries) {
+    return new Ledger(names, entries, this::readAttempts);
+  }
+
+  /** Returns the ledger after a compaction, which gives it a watermark. */
+  private Ledger readCompactedLedger() {
+    Ledger ledger = compareEntries(writer.get().readLedger());
+    Ledger.Update compaction = ledger.findCompaction();
+    if (compaction == null) {
+      return ledger;
+    }
+    tryUpdate(compaction);
+    return compareEntries(writer.get().readLedger());
+  }
+
+  @CanIgnoreReturnValue
+  private boolean tryUpdate(Ledger.Update update) {
+    return writer.get().tryUpdateLedger(update.removed(), update.added());
+  }
+
+  /**
+   * Writes the lost amendments again whose before-images match. Every attempt of the earlier
+   * sessions must have been resolved.
+   *
+   * @return whether the source has a ledger
+   * @throws DivergenceException if an operator must decide about others
+   */
+  public boolean restoreAmendments() {
+    boolean canWrite = environment.source().hasPreparedWrites();
+    boolean isAmended = !readAttempts(0).isEmpty();
+    if (!canWrite && !isAmended) {
+      return false;
+    }
+    Ledger ledger;
+    try {
+      ledger = readCompactedLedger();
+    } catch (DocfedException e) {
+      // Capture continues if only amendments lack a privilege.
+      if (isAmended || e.getCode() != ErrorCode.SOURCE_ERROR) {
+        throw e;
+      }
+      return false;
+    }
+    while (canWrite
+        && ledger.isProven()
+        && writeAttempts(ledger, _ -> true, WriteMode.IF_UNCHANGED).size()
+            < ledger.getLostAttempts().size()) {
+      ledger = readCompactedLedger();
+    }
+    if (!ledger.agreesWithLog()) {
+      throw new DivergenceException(describeDivergence(ledger));
+    }
+    return true;
+  }
+
+  private String describeDivergence(Ledger ledger) {
+    return "its database %s; run `docfed source reconcile %s`"
+        .formatted(
+            ledger.getLostAttempts().isEmpty()
+                ? "has amendments that the commit log lacks"
+                : ledger.isProven()
+                    ? "has lost acknowledged amendments whose rows differ by now"
+                    : "has no record of acknowledged amendments",
+            environment.source());
+  }
+
+  /**
+   * The stream may have reached another server than {@link #restoreAmendments}, or a later state.
+   */
+  public void verifyLedger(ChangeStream stream) {
+    if (!compareEntries(stream.readLedger()).agreesWithLog()) {
+      throw new ContinuityException("its database and the commit log have other amendments");
+    }
+  }
+
+  /** Returns false if the ledger is gone, so that only a new session can tell what is lost. */
+  boolean compactLedger() {
+    Ledger ledger = compareEntries(writer.get().readLedger());
+    if (!ledger.hasWatermark() && !ledger.agreesWithLog()) {
+      return false;
+    }
+    Ledger.Update compaction = ledger.findCompaction();
+    if (compaction != null) {
+      tryUpdate(compaction);
+    }
+    return true;
+  }
+
+  /** Applies an operator's decision, and describes what remains. */
+  Reconcile.Report applyDecision(Reconcile decision) {
+    Predicate<CommittedAttempt> isSelected =
+        attempt ->
+            decision.versions().isEmpty()
+                || decision.versions().stream()
+                    .map(version -> version - attempt.firstNumber())
+                    .anyMatch(offset -> offset >= 0 && offset < attempt.amendmentCount());
+    List<String> refusals = List.of();
+    Ledger ledger = readCompactedLedger();
+    for (boolean hasChanged = true; hasChanged; ledger = readCompactedLedger()) {
+      List<CommittedAttempt> selected =
+          ledger.getLostAttempts().stream().filter(isSelected).toList();
+      if (decision.keepsNewer() && !ledger.describeNewerAttempts().isEmpty()) {
+        tryUpdate(
+            ledger.removeNewerAttempts(
+                environment.log().readSnapshot(environment.lifetime()).number()));
+      } else if (decision.action() == Reconcile.Action.DISCARD && !selected.isEmpty()) {
+        if (tryUpdate(ledger.addAttempts(selected))) {
+          LOG.warn(
+              "An operator has discarded the part at source {} of the versions {}",
+              environment.source(),
+              Lists.transform(selected, CommittedAttempt::firstNumber));
+        }
+      } else if (decision.action() == Reconcile.Action.REAPPLY) {
+        refusals = writeAttempts(ledger, isSelected, WriteMode.OVERWRITE);
+        hasChanged = refusals.size() < ledger.getLostAttempts().size();
+      } else {
+        refusals = writeAttempts(ledger, _ -> true, WriteMode.DRY_RUN);
+        hasChanged = false;
+      }
+    }
+    return new Reconcile.Report(refusals, ledger.describeNewerAttempts());
+  }
+
+  /**
+   * Writes the selected lost attempts in commit order, each in one transaction with its entry.
+   * Returns a description of each lost attempt that remains.
+   */
+  private List<String> writeAttempts(
+      Ledger ledger, Predicate<CommittedAttempt> isSelected, WriteMode mode) {
+    List<String> remaining = new ArrayList<>();
+    Set<DocumentId> blockedIds = new HashSet<>();
+    for (CommittedAttempt attempt : ledger.getLostAttempts()) {
+      List<Commit.Amendment> amendments = readAmendments(attempt);
+      DocumentId id = amendments.getFirst().documentId();
+      String refusal =
+          blockedIds.contains(id)
+              ? "it follows an undecided amendment of its document"
+              : tryWriteAttempt(
+                  ledger, attempt, amendments, isSelected.test(attempt) ? mode : WriteMode.DRY_RUN);
+      if (refusal != null) {
+        blockedIds.add(id);
+        remaining.add(describeAmendments(amendments) + ": " + refusal);
+      }
+    }
+    return remaining;
+  }
+
+  /** Returns why the attempt remains lost, or null if it is settled or the ledger has changed. */
+  private @Nullable String tryWriteAttempt(
+      Ledger ledger, CommittedAttempt attempt, List<Commit.Amendment> amendments, WriteMode mode) {
+    if (!environment.source().hasPreparedWrites()) {
+      return "the source lacks amendments: true";
+    }
+    DocumentId id = amendments.getFirst().documentId();
+    try (OwnerWriter.Transaction transaction = writer.get().beginTransaction(id)) {
+      LockedDocument document = new LockedDocument(environment, id, transaction);
+      for (Commit.Amendment amendment : amendments) {
+        new LostChange(environment, amendment).writeRows(document, mode == WriteMode.OVERWRITE);
+      }
+      if (mode == WriteMode.DRY_RUN) {
+        return "the database's rows are as they were before it";
+      }
+      Ledger.Update update = ledger.addAttempts(List.of(attempt));
+      if (transaction.tryUpdateLedger(update.removed(), update.added())) {
+        transaction.commit();
+        LOG.warn(
+            "The database of source {} had lost {}, which has been written again",
+            environment.source(),
+            describeAmendments(amendments));
+      }
+      return null;
+    } catch (DocfedException e) {
+      if (!REFUSAL_CODES.contains(e.getCode())) {
+        throw e;
+      }
+      return e.getMessage();
+    }
+  }
+
+  /** Returns the attempt's amendments in commit order. */
+  private List<Commit.Amendment> readAmendments(CommittedAttempt attempt) {
+    Commit.Amendment first =
+        requireNonNull(
+            environment
+                .log()
+                .findAmendment(
+                    AmendmentBatch.formatAttemptKey(attempt.attemptId()), environment.lifetime()));
+    List<Commit.Amendment> amendments = new ArrayList<>(List.of(first));
+    for (int offset = 1; offset < attempt.amendmentCount(); offset++) {
+      amendments.addAll(
+          environment
+              .log()
+              .readHistory(
+                  first.documentId(), first.getNumber() + offset + 1, 1, environment.lifetime()));
+    }
+    return amendments;
+  }
+
+  private static String describeAmendments(List<Commit.Amendment> amendments) {
+    return "document %s, %s"
+        .formatted(
+            amendments.getFirst().documentId(),
+            String.join(
+                " and ",
+                Lists.transform(
+                    amendments,
+                    amendment ->
+                        "version %d (amendment \"%s\" by %s)"
+                            .formatted(
+                                amendment.getNumber(),
+                                amendment.info().amendmentId(),
+                                amendment.info().user()))));
+  }
+}
