@@ -20,6 +20,7 @@
     <module>docfed-rpc</module>
     <module>docfed-planner</module>
     <module>docfed-storage</module>
+    <module>docfed-object-storage</module>
     <module>docfed-commit-log-client</module>
     <module>docfed-commit-log</module>
     <module>docfed-definition</module>

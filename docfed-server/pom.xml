@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.docfed</groupId>
+      <artifactId>docfed-object-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
       <artifactId>docfed-view</artifactId>
       <version>${project.version}</version>
     </dependency>

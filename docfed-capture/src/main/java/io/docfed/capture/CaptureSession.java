@@ -109,6 +109,11 @@ final class CaptureSession implements AutoCloseable {
     this.lease = lease;
     hasOtherPartitions = !environment.listOtherPartitions().isEmpty();
     Checkpoint checkpoint = lease.getCheckpoint();
+    if (checkpoint.isOutdated()) {
+      resynchronizationReason = "the cluster was restored from an incremental backup";
+      LOG.info(
+          "Source {} resynchronizes, because {}", environment.source(), resynchronizationReason);
+    }
     position = checkpoint.position();
     state = new BatchComparison.State(lease.readInitialCondition(), checkpoint.hasHiddenItems());
     isPositionLogged = position.length > 0 && resynchronizationReason == null;
@@ -405,7 +410,8 @@ final class CaptureSession implements AutoCloseable {
         lease.getCheckpoint().clusterId(),
         position,
         next.hasHiddenItems(),
-        attempts.listForCheckpoint());
+        attempts.listForCheckpoint(),
+        false);
   }
 
   /** A new condition needs a commit number of its own. */

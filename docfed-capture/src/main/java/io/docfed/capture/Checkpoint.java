@@ -15,9 +15,22 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param hasHiddenItems see {@link BatchComparison.State}
  * @param attemptIds the amendments' attempts that may have committed, and have no echo up to the
  *     position
+ * @param isOutdated whether a restore has replayed later commits on the mirror
  */
-record Checkpoint(
-    long clusterId, byte[] position, boolean hasHiddenItems, List<String> attemptIds) {
+public record Checkpoint(
+    long clusterId,
+    byte[] position,
+    boolean hasHiddenItems,
+    List<String> attemptIds,
+    boolean isOutdated) {
+  /** Returns the checkpoint from which capture resynchronizes, whatever its database holds. */
+  public static byte[] invalidate(byte[] encoded) {
+    Checkpoint old = decode(encoded);
+    return old.position.length == 0
+        ? encoded
+        : new Checkpoint(old.clusterId, old.position, true, old.attemptIds, true).encode();
+  }
+
   byte[] encode() {
     return Codecs.encode(
         output -> {
@@ -25,19 +38,22 @@ record Checkpoint(
           output.writeByteArray(position);
           output.writeBoolean(hasHiddenItems);
           Codecs.writeList(output, attemptIds, (id, _) -> output.writeString(id));
+          output.writeBoolean(isOutdated);
         });
   }
 
   /** Returns the checkpoint of a new source for empty bytes. */
   static Checkpoint decode(byte[] encoded) {
     if (encoded.length == 0) {
-      return new Checkpoint(ThreadLocalRandom.current().nextLong(), new byte[0], false, List.of());
+      return new Checkpoint(
+          ThreadLocalRandom.current().nextLong(), new byte[0], false, List.of(), false);
     }
     ByteReader input = new ByteReader(encoded);
     return new Checkpoint(
         input.readSignedVarLong(),
         input.readByteArray(),
         input.readBoolean(),
-        Codecs.readList(input, ByteReader::readString));
+        Codecs.readList(input, ByteReader::readString),
+        input.getRemaining() > 0 && input.readBoolean());
   }
 }

@@ -9,11 +9,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** The file operations of data directories, which must survive a crash. */
 public final class DurableFiles {
+  /** Writes a temporary file. */
+  interface FileFiller {
+    void fillFile(Path temporary) throws IOException;
+  }
+
   private DurableFiles() {}
 
   /** Creates the directory if needed, and lets only its owner open it. */
@@ -41,6 +45,11 @@ public final class DurableFiles {
 
   /** Replaces the file atomically. Only its owner can read it. */
   public static void writeBytes(Path file, byte[] content) throws IOException {
+    replaceFile(file, temporary -> Files.write(temporary, content));
+  }
+
+  /** Like {@link #writeBytes}. Changes nothing if the filler throws. */
+  static void replaceFile(Path file, FileFiller filler) throws IOException {
     Path directory = createDirectories(file.toAbsolutePath().resolveSibling(""));
     Path temporary =
         Files.createTempFile(
@@ -49,7 +58,8 @@ public final class DurableFiles {
             ".tmp",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
-      Files.write(temporary, content, StandardOpenOption.SYNC);
+      filler.fillFile(temporary);
+      syncFile(temporary);
       Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporary);

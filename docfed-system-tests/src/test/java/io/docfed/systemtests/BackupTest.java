@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import io.docfed.commitlog.raft.CommitSegments;
+import io.docfed.storage.DirectoryStorage;
 import io.docfed.storage.FileDamage;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
@@ -166,7 +167,8 @@ class BackupTest {
       assertThat(readAllDossiers()).isEqualTo(atEnd);
 
       cluster.runCommand("cluster", "down").requireSuccess();
-      Files.delete(new CommitSegments(Path.of(backup, "commits")).listFiles().getFirst());
+      DirectoryStorage commits = new DirectoryStorage(Path.of(backup, "commits"));
+      commits.deleteObject(new CommitSegments(commits).listFiles().getFirst().name());
       assertThat(restoreUntil(backup, "" + middle)).contains("an earlier file is missing");
     }
   }

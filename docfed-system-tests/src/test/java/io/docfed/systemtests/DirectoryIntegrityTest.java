@@ -26,6 +26,7 @@ import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.client.ShardExport;
 import io.docfed.storage.DurableFiles;
 import io.docfed.storage.FileDamage;
+import io.docfed.storage.StoredObject;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.ClusterFile;
@@ -164,7 +165,10 @@ class DirectoryIntegrityTest {
                   Indexes.geo2dsphere("total"),
                   new IndexOptions().partialFilterExpression(new Document("id", 50)));
           Path directory = federation.getClusterFile().path().resolveSibling(SOURCE + "/data");
-          assertThatThrownBy(() -> ShardBackup.restore(file, parsed.getSchema(), shard, directory))
+          assertThatThrownBy(
+                  () ->
+                      ShardBackup.restore(
+                          StoredObject.ofFile(file), parsed.getSchema(), shard, directory))
               .isInstanceOf(DocfedException.class);
           assertThat(collection.countDocuments()).isBetween(1L, 99L);
           collection.dropIndex(index);
@@ -172,7 +176,7 @@ class DirectoryIntegrityTest {
           federation.restartNode(SOURCE);
           waitForSum(federation, "100");
           federation.stopNode(SOURCE);
-          ShardBackup.restore(file, parsed.getSchema(), shard, directory);
+          ShardBackup.restore(StoredObject.ofFile(file), parsed.getSchema(), shard, directory);
           federation.restartNode(SOURCE);
           waitForSum(federation, "100");
         }
@@ -189,7 +193,7 @@ class DirectoryIntegrityTest {
       LogHead head = log.readHead(Deadline.createUnlimited());
       try (ShardExport export =
           ShardExport.open(connection.getPeer(config.getNode(SOURCE)), shard, head.snapshot())) {
-        ShardBackup.write(file, shard, head.position(), export);
+        ShardBackup.write(StoredObject.ofFile(file), shard, head.position(), export);
       }
     }
   }

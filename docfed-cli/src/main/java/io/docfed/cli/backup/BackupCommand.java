@@ -1,53 +1,19 @@
 package io.docfed.cli.backup;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import io.docfed.cli.cluster.DataDirectoryOption;
-import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
-import io.docfed.cli.io.Progress;
-import io.docfed.cli.node.ClusterConfig;
-import io.docfed.cli.node.ClusterConnection;
-import io.docfed.cli.node.PlacementFile;
-import io.docfed.commitlog.Commit;
-import io.docfed.commitlog.CommitLog;
-import io.docfed.commitlog.CommitPage;
-import io.docfed.commitlog.LogHead;
-import io.docfed.commitlog.LogPosition;
-import io.docfed.commitlog.client.CommitLogs;
-import io.docfed.commitlog.raft.CommitLogBackup;
-import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
-import io.docfed.model.catalog.Shard;
-import io.docfed.rpc.Peer;
-import io.docfed.rpc.Topology;
-import io.docfed.source.backup.ShardBackup;
-import io.docfed.source.client.ShardExport;
-import io.docfed.source.retention.LastBackup;
-import io.docfed.source.wire.DocumentDecoder;
-import io.docfed.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/**
- * {@code docfed backup}: every amendable shard at one snapshot, and the commit log just after it.
- */
+/** {@code docfed backup}. */
 @Command(name = "backup", description = "Write a consistent backup of a running cluster.")
 public final class BackupCommand implements Callable<Integer> {
-  private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
+  private static final int DEFAULT_INTERVAL_SECONDS = 2;
 
   @Mixin private DataDirectoryOption dataDirectory = new DataDirectoryOption();
 
@@ -55,8 +21,9 @@ public final class BackupCommand implements Callable<Integer> {
       names = "--output",
       required = true,
       paramLabel = "BACKUP",
-      description = "A new or empty directory, or with --incremental a backup.")
-  private Path outputDirectory = Path.of("");
+      description =
+          "A new or empty directory or s3://BUCKET/PREFIX, or with --incremental a backup.")
+  private String outputLocation = "";
 
   @Option(
       names = "--mapped-fields-only",
@@ -68,178 +35,63 @@ public final class BackupCommand implements Callable<Integer> {
   private boolean isIncremental;
 
   @Option(
+      names = "--continuous",
+      description =
+          "Keep running: add the commits to a series of backups in BACKUP, and take a full one whenever that is needed.")
+  private boolean isContinuous;
+
+  @Option(
       names = "--every",
       paramLabel = "S",
-      description = "With --incremental: keep running, and add them every S seconds.")
+      description =
+          "Keep running, and add the commits every S seconds. Default with --continuous: "
+              + DEFAULT_INTERVAL_SECONDS
+              + ".")
   private @Nullable Integer intervalSeconds;
 
-  private final Progress progress = new Progress("backup");
-  private final AtomicLong byteCount = new AtomicLong();
+  @Option(
+      names = "--full-every",
+      paramLabel = "HOURS",
+      description = "With --continuous: also take a full backup at this age. Default: 168.")
+  private @Nullable Double fullIntervalHours;
+
+  @Mixin private StorageOptions storage = new StorageOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-
-    BackupDirectory backup = new BackupDirectory(outputDirectory);
-    if (intervalSeconds != null && (!isIncremental || intervalSeconds < 1)) {
-      throw new CommandException("--every needs --incremental, and at least 1 second");
+    if (intervalSeconds != null && (!(isIncremental || isContinuous) || intervalSeconds < 1)) {
+      throw new CommandException(
+          "--every needs --incremental or --continuous, and at least 1 second");
     }
-    if (isIncremental) {
-      try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory.getPath())) {
-        new IncrementalBackup(cluster, backup)
-            .addCommits(intervalSeconds == null ? null : Duration.ofSeconds(intervalSeconds));
-      }
-      return 0;
+    if (fullIntervalHours != null && !(isContinuous && fullIntervalHours > 0)) {
+      throw new CommandException("--full-every needs --continuous, and a positive number");
     }
-    backup.checkEmpty();
-    try (LocalCluster cluster = LocalCluster.openActive(dataDirectory.getPath());
-        CommitLog log =
-            CommitLogs.connect(
-                cluster.getConfig().federation(),
-                cluster.getConfig().getTopology(),
-                cluster.getConnection().getTransport())) {
-      ClusterConfig config = cluster.getConfig();
-      ClusterConnection connection = cluster.getConnection();
-      List<Shard> shards =
-          config.federation().getShards().stream()
-              .filter(shard -> !shard.source().readOnly())
-              .toList();
-      Map<Shard, String> unmappedNamesByShard = checkUnmappedData(connection, shards);
-      LogHead head = log.readHead(Deadline.after(LOG_TIMEOUT));
-      backup.claim();
-      List<ParallelTasks.Task<BackupDirectory>> tasks = new ArrayList<>();
-      tasks.add(_ -> backUpLog(connection, log, head, backup));
-      for (Shard shard : shards) {
-        tasks.add(_ -> backUpShard(connection, shard, head, backup.getShardFile(shard)));
+    FullBackup fullBackup = new FullBackup(dataDirectory.getPath(), mappedFieldsOnly);
+    try (BackupLocation location = new BackupLocation(storage.createSettings(outputLocation))) {
+      if (isContinuous) {
+        new ContinuousBackup(
+                dataDirectory.getPath(),
+                location,
+                fullBackup,
+                Duration.ofSeconds(
+                    intervalSeconds == null ? DEFAULT_INTERVAL_SECONDS : intervalSeconds),
+                Duration.ofSeconds(
+                    (int) (3600 * (fullIntervalHours == null ? 168 : fullIntervalHours))))
+            .runUntilStopped();
+      } else if (isIncremental) {
+        try (IncrementalBackup increments =
+            new IncrementalBackup(dataDirectory.getPath(), location.openBackup(RestorePoint.END))) {
+          increments.addCommits();
+          while (intervalSeconds != null) {
+            Thread.sleep(Duration.ofSeconds(intervalSeconds));
+            increments.addCommitsUnlessUnavailable();
+          }
+        }
+      } else {
+        location.checkEmpty();
+        var _ = fullBackup.writeBackup(location::claimBackup);
       }
-      // All exports start concurrently, because a node keeps the snapshot only for one that has
-      // started.
-      ParallelTasks.runAll(tasks, tasks.size(), task -> task.run(backup));
-      // Fails if another definition version became active during the export.
-      log.readHead(Deadline.after(LOG_TIMEOUT));
-      DurableFiles.writeString(backup.getFederationFile(), config.federationText());
-      PlacementFile.read(cluster.getDirectory().path()).write(backup.path());
-      LastBackup record =
-          new LastBackup(
-              head.snapshot().number(), Set.copyOf(Lists.transform(shards, Shard::getName)));
-      if (log.getExpiry().readProgress(Duration.ZERO, Deadline.after(LOG_TIMEOUT)).expiredNumber()
-          > record.snapshot()) {
-        throw new CommandException(
-            "the backup took longer than the live sources' history_retention; raise that, and run it again");
-      }
-      backup.writeManifest(head.snapshot().number(), config.federation(), unmappedNamesByShard);
-      if (!config.federation().listLiveSources().isEmpty()) {
-        record.writeTo(log, Deadline.after(LOG_TIMEOUT));
-      }
-      progress.finish(
-          "%d shards at snapshot %d in %s"
-              .formatted(tasks.size() - 1, head.snapshot().number(), outputDirectory));
     }
     return 0;
-  }
-
-  /**
-   * Returns the columns and properties whose data each shard's file will lack, if that is allowed.
-   */
-  private Map<Shard, String> checkUnmappedData(ClusterConnection connection, List<Shard> shards)
-      throws IOException, InterruptedException {
-    Map<Shard, String> namesByShard = new ConcurrentHashMap<>();
-    ParallelTasks.runAll(
-        shards,
-        Math.max(1, shards.size()),
-        shard -> namesByShard.put(shard, String.join(", ", listUnmappedData(connection, shard))));
-    List<String> omissions =
-        namesByShard.entrySet().stream()
-            .filter(entry -> !entry.getValue().isEmpty())
-            .map(entry -> "%s (%s)".formatted(entry.getKey(), entry.getValue()))
-            .sorted()
-            .toList();
-    if (!omissions.isEmpty()) {
-      String message = "a backup lacks the unmapped data of " + String.join(", ", omissions);
-      if (!mappedFieldsOnly) {
-        throw new CommandException(
-            message
-                + "; back up each such database with its own tools, and pass --mapped-fields-only");
-      }
-      System.err.println(
-          "warning: "
-              + message
-              + ". A restore fills them with their defaults, which each NOT NULL column then needs");
-    }
-    return namesByShard;
-  }
-
-  /** Asks every ready replica, because each has its own database. */
-  private static Set<String> listUnmappedData(ClusterConnection connection, Shard shard) {
-    if (!shard.source().store().getProperties().hasExternalDatabase()) {
-      return Set.of();
-    }
-    ClusterConfig config = connection.getConfig();
-    List<Topology.Node> replicas =
-        config.getTopology().getReplicas(shard.source().name(), shard.number());
-    Set<String> names = new TreeSet<>();
-    List<String> failures = new ArrayList<>();
-    for (Topology.Node replica : replicas) {
-      try {
-        names.addAll(
-            ShardExport.listUnmappedData(connection.getPeer(config.getNode(replica.name()))));
-      } catch (DocfedException e) {
-        failures.add(e.getMessage());
-      }
-    }
-    if (failures.size() == replicas.size()) {
-      throw createNoReplicaError(shard, failures);
-    }
-    return names;
-  }
-
-  /** The log's copy ends after the snapshot, and replaying it must need no imported file. */
-  private static void backUpLog(
-      ClusterConnection connection, CommitLog log, LogHead head, BackupDirectory backup)
-      throws IOException {
-    ClusterConfig config = connection.getConfig();
-    CommitLogBackup.write(
-        config.federation(), config.getTopology(), connection.getTransport(), backup.getLogFile());
-    long endNumber = log.readHead(Deadline.after(LOG_TIMEOUT)).position().number();
-    for (LogPosition position = head.position(); position.number() < endNumber; ) {
-      CommitPage page = log.readCommits(null, position, Deadline.after(LOG_TIMEOUT));
-      if (page.commits().stream()
-          .anyMatch(
-              commit -> commit instanceof Commit.Import || commit instanceof Commit.Baseline)) {
-        throw new CommandException("an import committed during the backup; run the backup again");
-      }
-      position = page.position();
-    }
-  }
-
-  private void backUpShard(ClusterConnection connection, Shard shard, LogHead head, Path file)
-      throws IOException {
-    ClusterConfig config = connection.getConfig();
-    List<String> failures = new ArrayList<>();
-    for (Topology.Node replica :
-        config.getTopology().getReplicas(shard.source().name(), shard.number())) {
-      Peer peer = connection.getPeer(config.getNode(replica.name()));
-      try (ShardExport export = ShardExport.open(peer, shard, head.snapshot())) {
-        ShardBackup.write(
-            file,
-            shard,
-            head.position(),
-            Iterators.transform(export, chunk -> checkChunk(config, shard, chunk)));
-        return;
-      } catch (DocfedException e) {
-        failures.add(e.getMessage());
-      }
-    }
-    throw createNoReplicaError(shard, failures);
-  }
-
-  private static CommandException createNoReplicaError(Shard shard, List<String> failures) {
-    return new CommandException(
-        "no replica of " + shard + " could send its data: " + String.join("; ", failures));
-  }
-
-  private byte[] checkChunk(ClusterConfig config, Shard shard, byte[] chunk) {
-    DocumentDecoder.checkChunk(config.federation().getSchema(), shard.source(), chunk);
-    progress.update((byteCount.addAndGet(chunk.length) >> 20) + " MiB read");
-    return chunk;
   }
 }

@@ -1,9 +1,10 @@
 package io.docfed.cli.backup;
 
-import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
+import io.docfed.cli.node.PlacementFile;
+import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.raft.CommitSegments;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.plan.DefinitionPlanner;
@@ -14,62 +15,78 @@ import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.storage.DataFormat;
 import io.docfed.storage.DurableFiles;
+import io.docfed.storage.ObjectStorage;
+import io.docfed.storage.StoredObject;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringReader;
 import java.io.StringWriter;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one backup. The manifest is written last, and marks the backup as complete. */
-record BackupDirectory(Path path) {
+record BackupDirectory(ObjectStorage storage) {
+  static final String FEDERATION_NAME = "federation.yaml";
+  static final String MANIFEST_NAME = "backup.properties";
   private static final String UNMAPPED_PREFIX = "unmapped.";
 
-  Path getShardFile(Shard shard) {
-    return path.resolve(shard.getName() + ".shard.gz");
+  StoredObject getFile(String name) {
+    return new StoredObject(storage, name);
   }
 
-  Path getLogFile() {
-    return path.resolve("commit-log.zip");
+  StoredObject getShardFile(Shard shard) {
+    return getFile(shard.getName() + ".shard.gz");
+  }
+
+  StoredObject getLogFile() {
+    return getFile("commit-log.zip");
+  }
+
+  /** Copies the log's file, whose readers need random access, into a local directory. */
+  Path fetchLogFile(Path directory) throws IOException {
+    DurableFiles.createPrivateDirectory(directory);
+    Path file = directory.resolve(getLogFile().name());
+    try (InputStream input = getLogFile().openInput()) {
+      Files.copy(input, file, StandardCopyOption.REPLACE_EXISTING);
+    }
+    return file;
   }
 
   CommitSegments getSegments() {
-    return new CommitSegments(path.resolve("commits"));
+    return new CommitSegments(storage.resolveDirectory("commits"));
   }
 
-  Path getFederationFile() {
-    return path.resolve("federation.yaml");
+  StoredObject getFederationFile() {
+    return getFile(FEDERATION_NAME);
   }
 
-  private Path getManifestFile() {
-    return path.resolve("backup.properties");
+  StoredObject getPlacementFile() {
+    return getFile(PlacementFile.NAME);
   }
 
-  void checkEmpty() throws IOException {
-    if (Files.exists(path) && !MoreFiles.listFiles(path).isEmpty()) {
-      throw createNotEmptyError();
+  /** Deletes a backup without a manifest. Its claim goes last. */
+  void deleteIfIncomplete() throws IOException {
+    if (!getFile(MANIFEST_NAME).exists()) {
+      for (String name : storage.listNames("")) {
+        if (!name.equals(FEDERATION_NAME)) {
+          storage.deleteObject(name);
+        }
+      }
+      storage.deleteObject(FEDERATION_NAME);
     }
   }
 
-  /** Creates the directory and its first file. Of concurrent backups, only one succeeds. */
-  void claim() throws IOException {
-    DurableFiles.createPrivateDirectory(path);
-    try {
-      Files.createFile(getFederationFile());
-    } catch (FileAlreadyExistsException _) {
-      throw createNotEmptyError();
-    }
-  }
-
-  private CommandException createNotEmptyError() {
-    return new CommandException("--output " + path + " is not empty");
-  }
-
-  void writeManifest(long snapshot, Federation federation, Map<Shard, String> unmappedNamesByShard)
+  /** Records the shards' position, and a commit up to which the log's file ends at the latest. */
+  void writeManifest(
+      LogPosition position,
+      long maxLogNumber,
+      Federation federation,
+      Map<Shard, String> unmappedNamesByShard)
       throws IOException {
     Properties unmapped = new Properties();
     unmappedNamesByShard.forEach(
@@ -79,7 +96,11 @@ record BackupDirectory(Path path) {
         "format="
             + DataFormat.VERSION
             + "\nsnapshot="
-            + snapshot
+            + position.number()
+            + "\nchecksum="
+            + position.checksum()
+            + "\nlog_end="
+            + maxLogNumber
             + "\ntime="
             + Instant.now()
             + "\n");
@@ -92,12 +113,34 @@ record BackupDirectory(Path path) {
               + "\n");
     }
     unmapped.store(text, "The columns and properties whose data this backup lacks");
-    DurableFiles.writeString(getManifestFile(), text.toString());
+    getFile(MANIFEST_NAME).writeString(text.toString());
   }
 
   /** Returns the snapshot of the backup's shards, after checking that the backup is complete. */
   String readSnapshot() throws IOException {
     return readManifest().getProperty("snapshot", "unknown");
+  }
+
+  /** Returns the shards' position, or null for a backup of an earlier release. */
+  @Nullable LogPosition findPosition() throws IOException {
+    String checksum = readManifest().getProperty("checksum");
+    return checksum == null
+        ? null
+        : new LogPosition(Long.parseLong(readSnapshot()), Long.parseLong(checksum));
+  }
+
+  /** Returns a commit from which on the backup can restore every later one that it holds. */
+  long readLogEnd() throws IOException {
+    return Long.parseLong(readManifest().getProperty("log_end", readSnapshot()));
+  }
+
+  /** Returns when the backup was complete. */
+  Instant readTime() throws IOException {
+    return Instant.parse(readManifest().getProperty("time", ""));
+  }
+
+  private Federation readFederation() throws IOException {
+    return FederationLoader.parse(getFederationFile().toString(), getFederationFile().readString());
   }
 
   /** Returns a text that tells backups apart. */
@@ -111,7 +154,7 @@ record BackupDirectory(Path path) {
 
   /** Returns the backup's federation, after checking that the cluster's is the same or later. */
   Federation loadFederation(ClusterConfig config) throws IOException {
-    Federation backedUp = FederationLoader.load(getFederationFile());
+    Federation backedUp = readFederation();
     DefinitionPlanner.checkExtends(
         backedUp,
         FederationLoader.parse(config.federationText()),
@@ -121,7 +164,7 @@ record BackupDirectory(Path path) {
 
   /** Throws if a source was added, removed or edited after the backup, apart from its options. */
   void checkSameSources(ClusterConfig config) throws IOException {
-    Federation backedUp = FederationLoader.load(getFederationFile());
+    Federation backedUp = readFederation();
     Federation current = FederationLoader.parse(config.federationText());
     boolean isSame = backedUp.getSources().size() == current.getSources().size();
     for (Source source : current.getSources()) {
@@ -145,17 +188,19 @@ record BackupDirectory(Path path) {
   }
 
   private Properties readManifest() throws IOException {
-    if (!Files.exists(getManifestFile())) {
-      throw new CommandException(path + " is not a complete backup: it has no backup.properties");
-    }
     Properties manifest = new Properties();
-    manifest.load(new StringReader(Files.readString(getManifestFile())));
+    manifest.load(new StringReader(getFile(MANIFEST_NAME).readString()));
     Integer version = Ints.tryParse(manifest.getProperty("format", ""));
     if (version == null || version < 1 || version > DataFormat.VERSION) {
       throw new CommandException(
           "%s has format version %s, and this docfed reads the versions 1 to %d"
-              .formatted(path, manifest.getProperty("format"), DataFormat.VERSION));
+              .formatted(this, manifest.getProperty("format"), DataFormat.VERSION));
     }
     return manifest;
+  }
+
+  @Override
+  public String toString() {
+    return storage.formatLocation("");
   }
 }

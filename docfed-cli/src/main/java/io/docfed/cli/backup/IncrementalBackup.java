@@ -1,5 +1,7 @@
 package io.docfed.cli.backup;
 
+import com.google.common.io.Closer;
+import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
@@ -14,49 +16,78 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Transport;
 import io.docfed.source.backup.ShardBackup;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.time.Duration;
+import java.nio.file.Path;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the commits of a running cluster to its backup. */
-record IncrementalBackup(LocalCluster cluster, BackupDirectory backup) {
-  /** With an interval, repeats until the process is stopped, and waits out the log's outages. */
-  void addCommits(@Nullable Duration interval) throws IOException, InterruptedException {
-    ClusterConfig config = cluster.getConfig();
-    if (!config.federation().listLiveSources().isEmpty()) {
-      throw new CommandException(
-          "a federation with live sources needs full backups; omit --incremental");
-    }
-    LogPosition start = readPosition(config);
-    Transport transport = cluster.getConnection().getTransport();
-    try (CommitLog log = CommitLogs.connectWithoutFederation(config.getTopology(), transport)) {
-      CommitArchiver archiver =
-          new CommitArchiver(log, config.getTopology(), transport, backup.getSegments());
-      System.out.printf(
-          "%s reaches snapshot %d%n", backup.path(), archiver.archiveCommits(start).number());
-      while (interval != null) {
-        Thread.sleep(interval);
-        try {
-          var _ = archiver.archiveCommits(start);
-        } catch (DocfedException e) {
-          if (e.getCode() != ErrorCode.COMMIT_LOG_UNAVAILABLE
-              || e instanceof LogDivergedException) {
-            throw e;
-          }
-          System.err.println("warning: " + e.getMessage());
-        }
-      }
+final class IncrementalBackup implements AutoCloseable {
+  private final Path dataDirectory;
+  private final BackupDirectory backup;
+  private Closer connection = Closer.create();
+  private @Nullable CommitArchiver archiver;
+
+  IncrementalBackup(Path dataDirectory, BackupDirectory backup) {
+    this.dataDirectory = dataDirectory;
+    this.backup = backup;
+  }
+
+  /** Reports the first increment of each connection. */
+  void addCommits() throws IOException {
+    if (archiver == null) {
+      archiver = connectArchiver();
+      System.out.printf("%s reaches snapshot %d%n", backup, archiver.archiveCommits().number());
+    } else {
+      var _ = archiver.archiveCommits();
     }
   }
 
-  /** Only a shard's file has the position's checksum. */
+  /** Only warns during an outage of the commit log or the storage. */
+  void addCommitsUnlessUnavailable() throws IOException {
+    try {
+      addCommits();
+    } catch (IOException | DocfedException e) {
+      if (e instanceof LogDivergedException
+          || (e instanceof DocfedException failure
+              && failure.getCode() == ErrorCode.INVALID_REQUEST)) {
+        throw e;
+      }
+      System.err.printf("warning: no increment at %s: %s%n", Instant.now(), e.getMessage());
+      // The log's members may have changed.
+      close();
+    }
+  }
+
+  private CommitArchiver connectArchiver() throws IOException {
+    ClusterDirectory.open(dataDirectory).tryRefreshPlacement();
+    LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory);
+    connection.register(cluster::close);
+    ClusterConfig config = cluster.getConfig();
+    Transport transport = cluster.getConnection().getTransport();
+    CommitLog log = CommitLogs.connectWithoutFederation(config.getTopology(), transport);
+    connection.register(log::close);
+    return new CommitArchiver(
+        log, config.getTopology(), transport, backup.getSegments(), readPosition(config));
+  }
+
+  /** The manifests of earlier releases lack the position's checksum, which a shard's file has. */
   private LogPosition readPosition(ClusterConfig config) throws IOException {
-    var _ = backup.readSnapshot();
+    LogPosition position = backup.findPosition();
+    if (position != null) {
+      return position;
+    }
     for (Shard shard : config.federation().getShards()) {
-      if (Files.exists(backup.getShardFile(shard))) {
+      if (backup.getShardFile(shard).exists()) {
         return ShardBackup.readPosition(backup.getShardFile(shard), shard);
       }
     }
-    throw new CommandException(backup.path() + " holds no shard of this cluster");
+    throw new CommandException(backup + " holds no shard of this cluster");
+  }
+
+  @Override
+  public void close() throws IOException {
+    connection.close();
+    connection = Closer.create();
+    archiver = null;
   }
 }

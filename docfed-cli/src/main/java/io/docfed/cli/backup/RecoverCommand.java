@@ -8,8 +8,11 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.source.node.recovery.SurvivingLog;
+import io.docfed.storage.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +42,7 @@ public final class RecoverCommand implements Callable<Integer> {
       names = "--from",
       paramLabel = "BACKUP",
       description = "The latest backup, for the history, the users and the embedded sources.")
-  private @Nullable Path backupPath;
+  private @Nullable String backupLocation;
 
   @Option(
       names = "--config",
@@ -68,10 +71,21 @@ public final class RecoverCommand implements Callable<Integer> {
   private boolean skipsStart;
 
   @Mixin private RestoreOptions options = new RestoreOptions();
+  @Mixin private StorageOptions storage = new StorageOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BackupDirectory backup = backupPath == null ? null : new BackupDirectory(backupPath);
+    try (BackupLocation location =
+        backupLocation == null
+            ? null
+            : new BackupLocation(storage.createSettings(backupLocation))) {
+      recoverCluster(location == null ? null : location.openBackup(RestorePoint.END));
+    }
+    return 0;
+  }
+
+  private void recoverCluster(@Nullable BackupDirectory backup)
+      throws IOException, InterruptedException {
     String backupId = backup == null ? "" : backup.readId();
     try (LocalCluster cluster = openCluster(backup)) {
       PendingRecovery pending = new PendingRecovery(cluster, backupId);
@@ -87,13 +101,11 @@ public final class RecoverCommand implements Callable<Integer> {
         System.out.println("The cluster has recovered. Take a new backup.");
       }
     }
-    return 0;
   }
 
   private LocalCluster openCluster(@Nullable BackupDirectory backup) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(dataDirectory.getPath());
-    Path file =
-        federationFile != null || backup == null ? federationFile : backup.getFederationFile();
+
     if (directory.holdsCluster()) {
       if (federationFile != null
           && Files.mismatch(federationFile, directory.getFederationFile()) >= 0) {
@@ -103,15 +115,20 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       return LocalCluster.open(directory.path());
     }
-    if (file == null) {
+    String text;
+    if (federationFile != null) {
+      text = ConfigNode.readText(federationFile);
+    } else if (backup != null) {
+      text = backup.getFederationFile().readString();
+    } else {
       throw new CommandException(
           directory.path() + " holds no cluster, so pass --config or --from");
     }
-    FederationLoader.load(file);
+    FederationLoader.parse(Objects.toString(federationFile, BackupDirectory.FEDERATION_NAME), text);
     LocalLayout layout =
         new LocalLayout(
             port == null ? LocalLayout.DEFAULT_PORT : port, null, null, null, null, null, null);
-    LocalCluster cluster = LocalCluster.create(directory.path(), Files.readString(file), layout);
+    LocalCluster cluster = LocalCluster.create(directory.path(), text, layout);
     directory.getStartMarker().delete();
     return cluster;
   }
@@ -133,9 +150,12 @@ public final class RecoverCommand implements Callable<Integer> {
     if (nodes.isEmpty()) {
       return;
     }
-    try (RestoreTargets targets = new RestoreTargets(cluster, nodes)) {
+    Path scratchDirectory = cluster.getDirectory().getRunDirectory().resolve("restored-log");
+    try (RestoreTargets targets = new RestoreTargets(cluster, nodes);
+        Closeable _ = () -> DurableFiles.deleteDirectory(scratchDirectory)) {
       targets.checkLogDirectories();
-      DatabaseSurvey.Result survey = surveyDatabases(cluster, backup, targets);
+      Path logFile = backup == null ? null : backup.fetchLogFile(scratchDirectory);
+      DatabaseSurvey.Result survey = surveyDatabases(cluster, logFile, targets);
       printSurvey(survey);
       List<ShardRestore> shards = new ArrayList<>();
       for (NodeConfig node : survey.restoredNodes()) {
@@ -150,8 +170,7 @@ public final class RecoverCommand implements Callable<Integer> {
       targets.claimLogDirectories();
 
       Progress progress = new Progress("recover");
-      int nodeCount =
-          targets.fillNodes(backup == null ? null : backup.getLogFile(), shards, progress);
+      int nodeCount = targets.fillNodes(logFile, shards, progress);
       // An interrupted run may have filled a database, which this run has kept.
       for (NodeConfig node : nodes) {
         targets.getDirectory(node).endRestore();
@@ -162,10 +181,9 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   private static DatabaseSurvey.Result surveyDatabases(
-      LocalCluster cluster, @Nullable BackupDirectory backup, RestoreTargets targets)
-      throws IOException {
+      LocalCluster cluster, @Nullable Path logFile, RestoreTargets targets) throws IOException {
     Path scratch = targets.getScratchDirectory();
-    try (BackupLog log = backup == null ? null : new BackupLog(backup.getLogFile(), scratch)) {
+    try (BackupLog log = logFile == null ? null : new BackupLog(logFile, scratch)) {
       return DatabaseSurvey.run(
           cluster,
           log == null ? SurvivingLog.EMPTY : log,

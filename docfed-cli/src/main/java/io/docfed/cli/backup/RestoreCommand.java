@@ -18,7 +18,9 @@ import io.docfed.source.node.recovery.SurvivingDatabase;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.storage.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,8 +50,8 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--from",
       required = true,
       paramLabel = "BACKUP",
-      description = "The backup's directory.")
-  private Path backupPath = Path.of("");
+      description = "The directory or s3:// location of a backup, or of a series.")
+  private String backupLocation = "";
 
   @Option(
       names = "--all",
@@ -71,7 +73,14 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Like --all, and omit the backup's incremental commits after that point.")
   private @Nullable String until;
 
+  @Option(
+      names = "--print",
+      paramLabel = "NAME",
+      description = "Only print that file of the backup, such as federation.yaml.")
+  private @Nullable String printedName;
+
   @Mixin private RestoreOptions options = new RestoreOptions();
+  @Mixin private StorageOptions storage = new StorageOptions();
 
   @Parameters(paramLabel = "NODE", description = "The source nodes to restore.")
   private List<String> nodeNames = new ArrayList<>();
@@ -80,13 +89,27 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     RestorePoint point = RestorePoint.parse(until);
     restoresAllNodes |= until != null;
-    if (restoresAllNodes != nodeNames.isEmpty()) {
+    if (printedName == null && restoresAllNodes != nodeNames.isEmpty()) {
       throw new CommandException("give either the names of source nodes or --all");
     }
     if (!restoresAllNodes && !excludedNames.isEmpty()) {
       throw new CommandException("--except needs --all");
     }
-    BackupDirectory backup = new BackupDirectory(backupPath);
+    try (BackupLocation location = new BackupLocation(storage.createSettings(backupLocation))) {
+      BackupDirectory backup = location.openBackup(point);
+      if (printedName == null) {
+        restoreNodes(backup, point);
+      } else {
+        try (InputStream content = backup.getFile(printedName).openInput()) {
+          content.transferTo(System.out);
+        }
+      }
+    }
+    return 0;
+  }
+
+  private void restoreNodes(BackupDirectory backup, RestorePoint point)
+      throws IOException, InterruptedException {
     String snapshot = backup.readSnapshot();
     if (restoresAllNodes) {
       restorePlacement(backup);
@@ -107,45 +130,48 @@ public final class RestoreCommand implements Callable<Integer> {
                   : listNamedNodes(cluster, nodeNames));
       nodes.removeAll(keptNodes);
       Path scratchDirectory = cluster.getDirectory().getRunDirectory().resolve("restored-log");
-      RestorePoint.RestoredLog restoredLog =
-          restoresAllNodes ? point.createLog(backup, scratchDirectory) : null;
-      Path logFile = restoredLog == null ? backup.getLogFile() : restoredLog.file();
-      try (RestoreTargets targets = new RestoreTargets(cluster, nodes);
-          RunningLogCheck logCheck = restoresAllNodes ? null : RunningLogCheck.connect(cluster)) {
-        targets.claimLogDirectories();
-        List<ShardRestore> shards = selectShards(context, targets, keptNodes);
-        ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::checkTarget);
-        checkKeptNodes(cluster, backup, logFile, targets, keptNodes);
-        if (logCheck != null) {
-          logCheck.checkPositions(shards);
-        }
+      try (Closeable _ =
+          restoresAllNodes ? () -> DurableFiles.deleteDirectory(scratchDirectory) : null) {
+        RestorePoint.RestoredLog restoredLog =
+            restoresAllNodes ? point.createLog(backup, scratchDirectory) : null;
+        try (RestoreTargets targets = new RestoreTargets(cluster, nodes);
+            RunningLogCheck logCheck = restoresAllNodes ? null : RunningLogCheck.connect(cluster)) {
+          targets.claimLogDirectories();
+          Path logFile =
+              restoredLog != null
+                  ? restoredLog.file()
+                  : restoresAllNodes ? backup.fetchLogFile(scratchDirectory) : null;
+          List<ShardRestore> shards = selectShards(context, targets, keptNodes);
+          ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::checkTarget);
+          if (logFile != null) {
+            checkKeptNodes(cluster, backup, logFile, targets, keptNodes);
+          }
+          if (logCheck != null) {
+            logCheck.checkPositions(shards);
+          }
 
-        Progress progress = new Progress("restore");
-        int nodeCount = targets.fillNodes(logFile, shards, progress);
-        if (logCheck != null) {
-          logCheck.checkBaselines(shards);
-        }
-        progress.finish(
-            nodeCount
-                + " nodes at snapshot "
-                + (restoredLog == null ? snapshot : restoredLog.snapshot())
-                + "; start them now");
-      } finally {
-        if (restoredLog != null) {
-          DurableFiles.deleteDirectory(scratchDirectory);
+          Progress progress = new Progress("restore");
+          int nodeCount = targets.fillNodes(logFile, shards, progress);
+          if (logCheck != null) {
+            logCheck.checkBaselines(shards);
+          }
+          progress.finish(
+              nodeCount
+                  + " nodes at snapshot "
+                  + (restoredLog == null ? snapshot : restoredLog.snapshot())
+                  + "; start them now");
         }
       }
     }
     if (restoresAllNodes) {
       System.err.println(ACCOUNT_NOTICE);
     }
-    return 0;
   }
 
   /** The restored log has the replicas where they were at the backup, so those are to be filled. */
   private void restorePlacement(BackupDirectory backup) throws IOException {
     ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
-    PlacementFile placement = PlacementFile.read(backup.path());
+    PlacementFile placement = PlacementFile.read(backup.getPlacementFile());
     if (!placement.equals(PlacementFile.read(directory.path()))) {
       RestoreTargets.checkClusterIsStopped(directory, directory.loadConfig(), "--all");
       placement.write(directory.path());
@@ -212,7 +238,7 @@ public final class RestoreCommand implements Callable<Integer> {
       if (!newerStores.isEmpty()) {
         throw new CommandException(
             "the backup's commit log ends at commit %d, but %s. To keep the databases, run `docfed recover --from %s`. To return to the backup, give those nodes older dumps"
-                .formatted(log.getHeadNumber(), String.join(", ", newerStores), backup.path()));
+                .formatted(log.getHeadNumber(), String.join(", ", newerStores), backup));
       }
     }
   }

@@ -1,12 +1,12 @@
 package io.docfed.cli.backup;
 
 import com.google.common.primitives.Longs;
+import io.docfed.capture.Checkpoint;
 import io.docfed.cli.io.CommandException;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.raft.BackupArchive;
 import io.docfed.commitlog.raft.CommitSegments;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * commit.
  */
 record RestorePoint(@Nullable Long snapshot, @Nullable Instant time) {
+  static final RestorePoint END = new RestorePoint(null, null);
+
   /** A log's file, and its last commit. */
   record RestoredLog(Path file, long snapshot) {}
 
@@ -37,18 +39,25 @@ record RestorePoint(@Nullable Long snapshot, @Nullable Instant time) {
     }
   }
 
+  /** Returns whether the point is certainly not before the backup's earliest one. */
+  boolean isAtOrAfter(BackupDirectory backup) throws IOException {
+    return (snapshot == null || snapshot >= backup.readLogEnd())
+        && (time == null || !time.isBefore(backup.readTime()));
+  }
+
   /**
    * Returns null if the backup's own log is the result. Otherwise writes one into scratchDirectory.
    */
   @Nullable RestoredLog createLog(BackupDirectory backup, Path scratchDirectory)
       throws IOException {
     CommitSegments segments = backup.getSegments();
-    if (snapshot == null && time == null && segments.listFiles().isEmpty()) {
+    // Read first, because a running command may add files.
+    CommitSegments.Coverage coverage = segments.readCoverage();
+    if (equals(END) && coverage == null && segments.listFiles().isEmpty()) {
       return null;
     }
-    Path file = Files.createDirectories(scratchDirectory).resolve("commit-log.zip");
-    try (BackupArchive log =
-        new BackupArchive(backup.getLogFile(), scratchDirectory.resolve("archive"))) {
+    Path file = backup.fetchLogFile(scratchDirectory);
+    try (BackupArchive log = new BackupArchive(file, scratchDirectory.resolve("archive"))) {
       long firstNumber = log.getArchive().getLastCommit(null);
       CommitRecord first = firstNumber == 0 ? null : log.getArchive().readRecord(firstNumber);
       if (first != null && !includesCommit(first)) {
@@ -56,9 +65,18 @@ record RestorePoint(@Nullable Long snapshot, @Nullable Instant time) {
             "--until precedes the backup, whose earliest point is snapshot %d, at %s"
                 .formatted(firstNumber, Instant.ofEpochMilli(first.wallMillis())));
       }
-      boolean hasStopped = segments.replayCommits(log, this::includesCommit, file);
+      boolean hasStopped =
+          segments.replayCommits(log, this::includesCommit, Checkpoint::invalidate);
       long lastNumber = log.getArchive().getLastCommit(null);
-      Instant coveredTime = segments.readCoveredTime();
+      if (coverage != null
+          && !hasStopped
+          && lastNumber < coverage.lastNumber()
+          && !Long.valueOf(lastNumber).equals(snapshot)) {
+        throw new CommandException(
+            "%s lacks its last files: it ends at snapshot %d, expected %d. Pass --until %d to restore what it has"
+                .formatted(backup, lastNumber, coverage.lastNumber(), lastNumber));
+      }
+      Instant coveredTime = coverage == null ? null : coverage.time();
       boolean isReached =
           snapshot != null
               ? snapshot == lastNumber
@@ -70,6 +88,7 @@ record RestorePoint(@Nullable Long snapshot, @Nullable Instant time) {
                     lastNumber,
                     coveredTime == null ? "" : ", and is complete until " + coveredTime));
       }
+      log.writeBackup(file);
       return new RestoredLog(file, lastNumber);
     }
   }

@@ -18,8 +18,8 @@ import io.docfed.source.node.baseline.MappingChange;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.wire.SourceDefinition;
+import io.docfed.storage.StoredObject;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,7 @@ final class ShardRestore {
   private final NodeDirectory directory;
   private final Schema schema;
   private final Shard shard;
-  private final Path file;
+  private final StoredObject file;
 
   ShardRestore(Context context, NodeConfig node, NodeDirectory directory) {
     this.context = context;
@@ -72,13 +72,19 @@ final class ShardRestore {
 
   /** Throws unless the backup's file is intact. */
   void verifyFile() throws IOException {
-    if (!Files.exists(file)) {
+    if (!file.exists()) {
       throw new CommandException(
           ("%s does not exist; if the backup is older than the source %s, restore it into a new"
                   + " cluster created from %s")
               .formatted(file, shard.source().name(), context.backup().getFederationFile()));
     }
     ShardBackup.verify(file, shard);
+    LogPosition expected = context.backup().findPosition();
+    if (expected != null && !expected.equals(readPosition())) {
+      throw new CommandException(
+          "%s is from another backup: it is at commit %d, expected %d with the manifest's checksum"
+              .formatted(file, readPosition().number(), expected.number()));
+    }
   }
 
   /** Returns whether the database has rows, among which are visible ones that the file may lack. */
@@ -160,7 +166,8 @@ final class ShardRestore {
    * file and with every later one, but a store cannot go back to an earlier file.
    */
   private static boolean tryRestoreEarlier(
-      Path file, Federation backedUp, Schema schema, Shard shard, Path path) throws IOException {
+      StoredObject file, Federation backedUp, Schema schema, Shard shard, Path path)
+      throws IOException {
     Source earlier = backedUp.findSource(shard.source().name());
     if (earlier == null) {
       return false;
@@ -188,7 +195,7 @@ final class ShardRestore {
    * Returns false if the current mapping is equal, or only follows renamed tables and columns.
    */
   private static boolean tryRestoreEarlierMapping(
-      Path file, SourceDefinition earlier, Schema schema, Shard shard, Path path)
+      StoredObject file, SourceDefinition earlier, Schema schema, Shard shard, Path path)
       throws IOException {
     if (!MappingChange.exists(earlier, SourceDefinition.of(schema, shard.source()))) {
       return false;

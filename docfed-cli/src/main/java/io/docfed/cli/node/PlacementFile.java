@@ -16,10 +16,9 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.ConfigException;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
-import io.docfed.storage.DurableFiles;
+import io.docfed.storage.StoredObject;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -42,13 +41,15 @@ public record PlacementFile(
   public static PlacementFile read(Path directory) {
     Path file = directory.resolve(NAME);
     try {
-      return Files.exists(file)
-          ? StoredJson.decode(Files.readAllBytes(file), PlacementFile.class)
-          : EMPTY;
+      return read(StoredObject.ofFile(file));
     } catch (IOException | UncheckedIOException e) {
       throw new ConfigException(
           file + " cannot be read (" + e.getMessage() + "); delete it, and it is written again");
     }
+  }
+
+  public static PlacementFile read(StoredObject file) throws IOException {
+    return file.exists() ? StoredJson.decode(file.readBytes(), PlacementFile.class) : EMPTY;
   }
 
   /**
@@ -139,8 +140,12 @@ public record PlacementFile(
   }
 
   public void write(Path directory) throws IOException {
-    if (!equals(EMPTY) || Files.exists(directory.resolve(NAME))) {
-      DurableFiles.writeBytes(directory.resolve(NAME), StoredJson.encode(this));
+    write(StoredObject.ofFile(directory.resolve(NAME)));
+  }
+
+  public void write(StoredObject file) throws IOException {
+    if (!equals(EMPTY) || file.exists()) {
+      file.writeContent(output -> output.write(StoredJson.encode(this)));
     }
   }
 

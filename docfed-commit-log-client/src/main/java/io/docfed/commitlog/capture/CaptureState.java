@@ -28,6 +28,10 @@ public record CaptureState(
     return new CaptureState(sequence + 1, 0, holderId, checkpoint, status, newHead, uploadId);
   }
 
+  public CaptureState withCheckpoint(byte[] newCheckpoint) {
+    return new CaptureState(sequence, requestId, holderId, newCheckpoint, status, head, uploadId);
+  }
+
   public CaptureState withUploadId(String newUploadId) {
     return new CaptureState(sequence, requestId, holderId, checkpoint, status, head, newUploadId);
   }

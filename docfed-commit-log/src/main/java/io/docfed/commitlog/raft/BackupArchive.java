@@ -1,6 +1,7 @@
 package io.docfed.commitlog.raft;
 
 import io.docfed.commitlog.state.Archive;
+import io.docfed.commitlog.state.ArchiveReplay;
 import io.docfed.commitlog.state.LogStateMachine;
 import io.docfed.storage.DurableFiles;
 import io.docfed.storage.RocksKeyValueStore;
@@ -37,12 +38,12 @@ public final class BackupArchive implements AutoCloseable {
     return stateMachine.getArchive();
   }
 
-  LogStateMachine getStateMachine() {
-    return stateMachine;
+  ArchiveReplay createReplay() {
+    return stateMachine.createReplay();
   }
 
   /** Writes the current content as a {@link CommitLogBackup} file. */
-  void writeBackup(Path file) throws IOException {
+  public void writeBackup(Path file) throws IOException {
     Path checkpoint = scratchDirectory.resolve("checkpoint");
     store.createCheckpoint(checkpoint);
     try (ZipOutputStream zip =

@@ -2,7 +2,6 @@ package io.docfed.commitlog.raft;
 
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
-import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.ArchiveItem;
@@ -17,130 +16,172 @@ import io.docfed.rpc.ServerCall;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.TrafficClass;
 import io.docfed.rpc.Transport;
-import io.docfed.storage.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.io.OutputStream;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 
 /** Copies the commits that follow a backup from a running log into {@link CommitSegments}. */
-public record CommitArchiver(
-    CommitLog log, Topology topology, Transport transport, CommitSegments segments) {
+public final class CommitArchiver {
   private static final int PAGE_COMMIT_COUNT = 1024;
+  private static final Duration LOG_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The later commits can be saved only by a new full backup. */
+  public static final class BackupEndedException extends DocfedException {
+    private static final long serialVersionUID = 1;
+
+    private final transient LogPosition lastPosition;
+
+    BackupEndedException(String reason, LogPosition lastPosition) {
+      super(
+          ErrorCode.INVALID_REQUEST,
+          "the backup cannot continue, because " + reason + "; take a new one");
+      this.lastPosition = lastPosition;
+    }
+  }
+
+  private final CommitLog log;
+  private final Transport transport;
+  private final CommitSegments segments;
+
+  /** Starts with the member that answered last. */
+  private final List<Topology.Node> members;
+
+  private LogPosition end;
+
+  /** Continues after the existing files, or else after start, which is the backup's position. */
+  public CommitArchiver(
+      CommitLog log,
+      Topology topology,
+      Transport transport,
+      CommitSegments segments,
+      LogPosition start)
+      throws IOException {
+    this.log = log;
+    this.transport = transport;
+    this.segments = segments;
+    members = new ArrayList<>(topology.getNodes(Topology.Role.COMMIT_LOG));
+    end = segments.readEnd(start);
+  }
 
   /**
    * Archives every commit that was acknowledged before the call, and returns the last position.
    *
-   * @param start the backup's position
-   * @throws DocfedException INVALID_REQUEST at a commit that needs a new backup, after archiving
-   *     those before it
+   * @throws BackupEndedException after archiving the commits that need no new backup
    */
-  public LogPosition archiveCommits(LogPosition start) throws IOException {
+  public LogPosition archiveCommits() throws IOException {
     Instant time = Instant.now();
-    LogPosition end = segments.readEnd(start);
-    if (!log.containsPosition(end, Deadline.createUnlimited())) {
+    if (!log.containsPosition(end, Deadline.after(LOG_TIMEOUT))) {
       throw new DocfedException(
           ErrorCode.INVALID_REQUEST,
           "the commit log lacks the backup's commit %d, so the backup is from another cluster, or from before a restore"
               .formatted(end.number()));
     }
-    long headNumber = log.readSnapshot(Deadline.createUnlimited()).number();
-    DurableFiles.createPrivateDirectory(segments.directory());
-    if (headNumber > end.number()) {
-      copyFromAnyMember(end, headNumber);
+    LogPosition head = log.readHead(Deadline.after(LOG_TIMEOUT)).position();
+    try {
+      copyCommits(head);
+    } catch (BackupEndedException e) {
+      copyCommits(e.lastPosition);
+      throw e;
     }
-    segments.writeCoveredTime(time);
-    return segments.readEnd(start);
+    segments.writeCoverage(new CommitSegments.Coverage(time, end.number()));
+    return end;
   }
 
-  private void copyFromAnyMember(LogPosition after, long headNumber) throws IOException {
+  /** Concurrent commands write files that overlap, which a replay accepts. */
+  private void copyCommits(LogPosition last) throws IOException {
+    if (last.number() <= end.number()) {
+      return;
+    }
     ByteWriter request = new ByteWriter();
-    request.writeVarLong(headNumber);
-    after.write(request);
+    request.writeVarLong(last.number());
+    end.write(request);
     List<String> failures = new ArrayList<>();
-    for (Topology.Node member : topology.getNodes(Topology.Role.COMMIT_LOG)) {
-      try (Peer peer = transport.connect(member);
+    while (failures.size() < members.size()) {
+      try (Peer peer = transport.connect(members.getFirst());
           ResponseStream stream =
               peer.openStream(
                   TrafficClass.BULK,
                   Methods.BACKUP_COMMITS,
                   request.toByteArray(),
                   Deadline.createUnlimited())) {
-        writeSegment(stream);
+        segments.getFile(last).writeContent(output -> writeItems(stream, output));
+        end = last;
         return;
+      } catch (BackupEndedException e) {
+        throw e;
       } catch (DocfedException e) {
-        if (e.getCode() == ErrorCode.INVALID_REQUEST) {
-          throw e;
+        if (e.getCode() == ErrorCode.SNAPSHOT_EXPIRED) {
+          throw new BackupEndedException(
+              "changes of live sources after commit %d have expired, which a newer backup allowed"
+                  .formatted(end.number()),
+              end);
         }
-        failures.add(member.name() + ": " + e.getMessage());
+        failures.add(members.getFirst().name() + ": " + e.getMessage());
+        Collections.rotate(members, -1);
       }
     }
     throw new DocfedException(
         ErrorCode.COMMIT_LOG_UNAVAILABLE, "no commit-log node could send its commits: " + failures);
   }
 
-  /** Concurrent commands write files that overlap, which a replay accepts. */
-  private void writeSegment(ResponseStream stream) throws IOException {
-    Path temporary = Files.createTempFile(segments.directory(), "segment", ".tmp");
-    try {
-      LogPosition end = null;
-      String refusal = null;
-      try (DataOutputStream output =
-          new DataOutputStream(
-              new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(temporary))))) {
-        for (byte[] item = stream.readItem(); item != null; item = stream.readItem()) {
-          if (ArchiveItem.decode(item) instanceof ArchiveItem.Committed(CommitRecord record)) {
-            String obstacle = ArchiveItem.findReplayObstacle(record.body());
-            if (obstacle != null) {
-              refusal =
-                  "the backup cannot continue, because commit %d %s; take a new one"
-                      .formatted(record.position().number(), obstacle);
-              break;
-            }
-            end = record.position();
+  private void writeItems(ResponseStream stream, OutputStream target) throws IOException {
+    LogPosition position = end;
+    try (DataOutputStream output =
+        new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(target, 1 << 16)))) {
+      for (byte[] item; (item = CommitLogBackup.readItem(stream)) != null; ) {
+        if (ArchiveItem.decode(item) instanceof ArchiveItem.Committed commit) {
+          String obstacle = commit.findReplayObstacle();
+          if (obstacle != null) {
+            throw new BackupEndedException(
+                "commit " + commit.record().position().number() + " " + obstacle, position);
           }
-          output.writeInt(item.length);
-          output.write(item);
+          position = commit.record().position();
         }
-        output.writeInt(0);
+        output.writeInt(item.length);
+        output.write(item);
       }
-      if (end != null) {
-        DurableFiles.syncFile(temporary);
-        Files.move(temporary, segments.getFile(end), StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncFile(segments.directory());
-      }
-      if (refusal != null) {
-        throw new DocfedException(ErrorCode.INVALID_REQUEST, refusal);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException("the backup was interrupted", e);
-    } finally {
-      Files.deleteIfExists(temporary);
+      output.writeInt(0);
     }
   }
 
-  static void sendCommits(ServerCall call, Archive archive) throws InterruptedException {
+  static void sendCommits(ServerCall call, Supplier<Archive> newestArchive)
+      throws InterruptedException {
     ByteReader request = new ByteReader(call.getPayload());
-    long headNumber = request.readVarLong();
+    long lastNumber = request.readVarLong();
     LogPosition after = LogPosition.read(request);
-    if (archive.getLastCommit(null) < headNumber || !archive.contains(after)) {
+    Archive archive = newestArchive.get();
+    if (archive.getLastCommit(null) < lastNumber || !archive.contains(after)) {
       throw new DocfedException(
-          ErrorCode.COMMIT_LOG_UNAVAILABLE, "the member has not applied commit " + headNumber);
+          ErrorCode.COMMIT_LOG_UNAVAILABLE, "the member has not applied commit " + lastNumber);
     }
-    for (long last = after.number(); last < archive.getLastCommit(null); ) {
-      for (long number : archive.listCommits(null, last, PAGE_COMMIT_COUNT)) {
-        for (ArchiveItem item : archive.listItems(number)) {
+    checkRetained(archive, after.number());
+    for (long sentNumber = after.number(); sentNumber < lastNumber; ) {
+      for (long number : archive.listCommits(null, sentNumber, PAGE_COMMIT_COUNT)) {
+        if (number > lastNumber) {
+          return;
+        }
+        for (ArchiveItem item : archive.getExport().listItems(number)) {
           call.sendItem(item.encode());
         }
-        last = number;
+        // An expiry is published before its deletions, so this proves that the items were whole.
+        checkRetained(newestArchive.get(), sentNumber);
+        sentNumber = number;
       }
+    }
+  }
+
+  private static void checkRetained(Archive archive, long afterNumber) {
+    if (archive.getExport().hasExpiredAfter(afterNumber)) {
+      throw new DocfedException(
+          ErrorCode.SNAPSHOT_EXPIRED, "changes after commit " + afterNumber + " have expired");
     }
   }
 }

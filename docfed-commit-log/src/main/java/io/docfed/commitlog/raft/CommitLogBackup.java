@@ -32,6 +32,7 @@ import io.docfed.rpc.Transport;
 import io.docfed.storage.DurableFiles;
 import io.docfed.storage.RocksDirectories;
 import io.docfed.storage.RocksKeyValueStore;
+import io.docfed.storage.StoredObject;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -61,7 +62,8 @@ public final class CommitLogBackup {
   private CommitLogBackup() {}
 
   /** Writes and syncs a backup that holds every write acknowledged before the call. */
-  public static void write(Federation federation, Topology topology, Transport transport, Path file)
+  public static void write(
+      Federation federation, Topology topology, Transport transport, StoredObject file)
       throws IOException {
     LogHead head;
     try (CommitLog log = CommitLogs.connectAsFollower(federation, topology, transport)) {
@@ -78,22 +80,28 @@ public final class CommitLogBackup {
                   TrafficClass.TRANSFER,
                   Methods.BACKUP,
                   request.toByteArray(),
-                  Deadline.createUnlimited());
-          OutputStream output = Files.newOutputStream(file)) {
-        for (byte[] item = stream.readItem(); item != null; item = stream.readItem()) {
-          output.write(item);
-        }
-        DurableFiles.syncFile(file);
+                  Deadline.createUnlimited())) {
+        file.writeContent(
+            output -> {
+              for (byte[] item = readItem(stream); item != null; item = readItem(stream)) {
+                output.write(item);
+              }
+            });
         return;
       } catch (DocfedException e) {
         failures.add(member.name() + ": " + e.getMessage());
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new IOException("the backup was interrupted", e);
       }
     }
-    Files.deleteIfExists(file);
     throw new IOException("no commit-log node could send a backup: " + failures);
+  }
+
+  static byte @Nullable [] readItem(ResponseStream stream) throws IOException {
+    try {
+      return stream.readItem();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the backup was interrupted", e);
+    }
   }
 
   /**

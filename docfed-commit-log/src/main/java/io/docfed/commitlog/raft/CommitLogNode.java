@@ -190,7 +190,7 @@ public final class CommitLogNode implements AutoCloseable {
           Thread.ofPlatform().daemon().name("leader-monitor").start(leaderMonitor)::interrupt);
       routes.addStream(
           Methods.BACKUP_COMMITS,
-          call -> CommitArchiver.sendCommits(call, stateMachine.getArchive()));
+          call -> CommitArchiver.sendCommits(call, stateMachine::getArchive));
       routes.addStream(
           Methods.BACKUP,
           call ->

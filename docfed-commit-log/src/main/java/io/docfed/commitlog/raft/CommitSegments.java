@@ -1,114 +1,129 @@
 package io.docfed.commitlog.raft;
 
-import com.google.common.io.MoreFiles;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.state.ArchiveItem;
-import io.docfed.commitlog.state.LogStateMachine;
-import io.docfed.storage.DurableFiles;
+import io.docfed.commitlog.state.ArchiveReplay;
+import io.docfed.storage.ObjectStorage;
+import io.docfed.storage.StoredObject;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directory with the commits that follow a backup. Each file holds consecutive {@link
- * ArchiveItem}s with their lengths, under gzip, and is named after its last position.
+ * The storage of the commits that follow a backup. Each file holds consecutive {@link ArchiveItem}s
+ * with their lengths, under gzip, and is named after its last position.
  */
-public record CommitSegments(Path directory) {
+public record CommitSegments(ObjectStorage storage) {
   private static final Pattern FILE_NAME = Pattern.compile("([0-9]{19})-([0-9a-f]{16})\\.gz");
+  private static final Pattern COVERAGE = Pattern.compile("([0-9T:.-]+Z)(?: ([0-9]{1,18}))?\\s*");
+
+  /** Every commit that was acknowledged before time is in the files, which reach lastNumber. */
+  public record Coverage(Instant time, long lastNumber) {}
 
   /** Returns the complete files, oldest first. */
-  public List<Path> listFiles() throws IOException {
-    return Files.notExists(directory)
-        ? List.of()
-        : MoreFiles.listFiles(directory).stream()
-            .filter(file -> FILE_NAME.matcher(file.getFileName().toString()).matches())
-            .sorted()
-            .toList();
+  public List<StoredObject> listFiles() throws IOException {
+    return storage.listNames("").stream()
+        .filter(FILE_NAME.asMatchPredicate())
+        .map(name -> new StoredObject(storage, name))
+        .toList();
   }
 
   /** Returns the last position in the files, or start if there is none. */
   public LogPosition readEnd(LogPosition start) throws IOException {
-    List<Path> files = listFiles();
-    Matcher name =
-        FILE_NAME.matcher(files.isEmpty() ? "" : files.getLast().getFileName().toString());
+    List<StoredObject> files = listFiles();
+    Matcher name = FILE_NAME.matcher(files.isEmpty() ? "" : files.getLast().name());
     return name.matches()
         ? new LogPosition(Long.parseLong(name.group(1)), Long.parseUnsignedLong(name.group(2), 16))
         : start;
   }
 
-  Path getFile(LogPosition end) {
-    return directory.resolve("%019d-%016x.gz".formatted(end.number(), end.checksum()));
+  StoredObject getFile(LogPosition end) {
+    return new StoredObject(storage, "%019d-%016x.gz".formatted(end.number(), end.checksum()));
   }
 
-  /** Returns the time before which every acknowledged commit is in the files, or null. */
-  public @Nullable Instant readCoveredTime() throws IOException {
-    return Files.exists(getTimeFile())
-        ? Instant.parse(Files.readString(getTimeFile()).strip())
-        : null;
+  /** Returns null before the first increment. */
+  public @Nullable Coverage readCoverage() throws IOException {
+    StoredObject file = getCoverageFile();
+    if (!file.exists()) {
+      return null;
+    }
+    Matcher text = COVERAGE.matcher(file.readString());
+    if (!text.matches()) {
+      throw new IOException(file + " is damaged: expected a time and a commit number");
+    }
+    return new Coverage(
+        Instant.parse(text.group(1)), text.group(2) == null ? 0 : Long.parseLong(text.group(2)));
   }
 
-  void writeCoveredTime(Instant time) throws IOException {
-    DurableFiles.writeString(getTimeFile(), time + "\n");
+  void writeCoverage(Coverage coverage) throws IOException {
+    getCoverageFile().writeString(coverage.time() + " " + coverage.lastNumber() + "\n");
   }
 
-  private Path getTimeFile() {
-    return directory.resolve("covered-until");
+  private StoredObject getCoverageFile() {
+    return new StoredObject(storage, "covered-until");
   }
 
   /**
-   * Appends the files' commits to a backup's log, and writes the result to outputFile.
+   * Appends the files' commits to a backup's log.
    *
    * @param isIncluded the replay ends before the first commit that fails it
+   * @param checkpointInvalidator see {@link ArchiveReplay#finishReplay}
    * @return whether a commit has failed isIncluded
    */
   public boolean replayCommits(
-      BackupArchive backup, Predicate<CommitRecord> isIncluded, Path outputFile)
+      BackupArchive backup,
+      Predicate<CommitRecord> isIncluded,
+      UnaryOperator<byte[]> checkpointInvalidator)
       throws IOException {
+    ArchiveReplay replay = backup.createReplay();
     boolean hasStopped = false;
-    for (Iterator<Path> files = listFiles().iterator(); files.hasNext() && !hasStopped; ) {
-      Path file = files.next();
-      try (DataInputStream input =
-          new DataInputStream(
-              new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file))))) {
-        hasStopped = !tryReplayAll(input, backup.getStateMachine(), isIncluded);
+    for (Iterator<StoredObject> files = listFiles().iterator(); files.hasNext() && !hasStopped; ) {
+      StoredObject file = files.next();
+      try (InputStream content = file.openInput();
+          DataInputStream input =
+              new DataInputStream(new BufferedInputStream(new GZIPInputStream(content)))) {
+        hasStopped = !tryReplayAll(input, backup, replay, isIncluded);
         // The file's checksum is at its end.
         input.transferTo(OutputStream.nullOutputStream());
+        content.transferTo(OutputStream.nullOutputStream());
       } catch (IOException | RuntimeException e) {
         throw new IOException("cannot replay " + file + ": " + e.getMessage(), e);
       }
     }
-    backup.writeBackup(outputFile);
+    replay.finishReplay(checkpointInvalidator);
     return hasStopped;
   }
 
   private static boolean tryReplayAll(
-      DataInputStream input, LogStateMachine machine, Predicate<CommitRecord> isIncluded)
+      DataInputStream input,
+      BackupArchive backup,
+      ArchiveReplay replay,
+      Predicate<CommitRecord> isIncluded)
       throws IOException {
+    boolean isKnownCommit = false;
     for (int length = input.readInt(); length != 0; length = input.readInt()) {
       ArchiveItem item = ArchiveItem.decode(input.readNBytes(length));
-      if (item instanceof ArchiveItem.Committed(CommitRecord record)) {
+      if (item instanceof ArchiveItem.Committed(CommitRecord record, String _)) {
         // The backup's copy of the log ends a little after its snapshot.
-        if (machine.getArchive().contains(record.position())) {
-          continue;
-        }
-        if (!isIncluded.test(record)) {
+        isKnownCommit = backup.getArchive().contains(record.position());
+        if (!isKnownCommit && !isIncluded.test(record)) {
           return false;
         }
       }
-      long previousNumber = machine.getArchive().getLastCommit(null);
-      if (!machine.tryReplayItem(item)) {
+      long previousNumber = backup.getArchive().getLastCommit(null);
+      if (!isKnownCommit && !replay.tryReplayItem(item)) {
         throw new IOException(
             "it does not continue from commit "
                 + previousNumber

@@ -3,11 +3,9 @@ package io.docfed.commitlog.state;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
-import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.CommitRecord;
@@ -240,30 +238,8 @@ public final class Archive {
     return new CaptureArchive(store, this);
   }
 
-  /** Returns the record of an existing commit, and then its data, which iteration reads. */
-  public Iterable<ArchiveItem> listItems(long number) {
-    CommitRecord record = readRecord(number);
-    List<byte[]> keys = new ArrayList<>();
-    if (record.body() instanceof CommitRecord.Import imported) {
-      byte[] prefix = Table.IMPORT_CHUNKS.createKey(imported.id());
-      keys.addAll(store.scanKeys(prefix, Table.appendNumber(prefix, -1), false, Integer.MAX_VALUE));
-    } else if (record.body() instanceof CommitRecord.Transaction transaction) {
-      for (ChangePart part :
-          Iterables.concat(Lists.transform(transaction.writes(), DocumentWrite::parts))) {
-        if (part instanceof ChangePart.Chunk chunk) {
-          keys.add(Table.CHUNKS.createKey(chunk));
-        } else if (part instanceof ChangePart.Deduplicated references) {
-          references.valueHashes().forEach(hash -> keys.add(Table.VALUES.createKey(hash)));
-        }
-      }
-    }
-    return Iterables.concat(
-        List.of(new ArchiveItem.Committed(record)),
-        Lists.transform(
-            keys,
-            key ->
-                new ArchiveItem.Data(
-                    new KeyValueStore.Entry(key, requireNonNull(store.get(key))))));
+  public ArchiveExport getExport() {
+    return new ArchiveExport(store, this);
   }
 
   StoredValues getValues() {

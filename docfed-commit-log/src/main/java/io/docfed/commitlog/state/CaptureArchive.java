@@ -92,8 +92,17 @@ final class CaptureArchive {
   }
 
   byte[] readEncodedCondition(String sourceName, long number) {
-    return requireNonNull(
-        store.get(Table.appendNumber(Table.MIRROR_CONDITIONS.createKey(sourceName), number)));
+    return requireNonNull(store.get(createConditionKey(sourceName, number)));
+  }
+
+  static byte[] createConditionKey(String sourceName, long number) {
+    return Table.appendNumber(Table.MIRROR_CONDITIONS.createKey(sourceName), number);
+  }
+
+  static KeyValueStore.Entry createBulkChangeEntry(DocumentWrite write, ImportChunkId chunkId) {
+    return new KeyValueStore.Entry(
+        createBulkChangeKey(write.documentId(), chunkId),
+        new byte[] {(byte) write.info().kind().ordinal()});
   }
 
   static byte[] createBulkChangeKey(DocumentId id, ImportChunkId chunkId) {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /** One entry's effect on a live source. See {@link CaptureLog} for its decisions. */
 final class CaptureTransition {
@@ -71,13 +72,10 @@ final class CaptureTransition {
       if (change.condition() != null) {
         conditionCommit = lastCommit;
         put(
-            Table.appendNumber(Table.MIRROR_CONDITIONS.createKey(sourceName), lastCommit),
+            CaptureArchive.createConditionKey(sourceName, lastCommit),
             Codecs.encode(change.condition()::write));
       }
-      if (!committedUploadId.isEmpty()) {
-        put(Table.IMPORTS.createKey(committedUploadId), Longs.toByteArray(lastCommit));
-        imports.endUpload(committedUploadId);
-      }
+      commitUpload(committedUploadId, lastCommit);
       if (change.body() instanceof CommitRecord.BulkCapture
           && change.checkedSnapshot() != CaptureRequest.UNCHECKED) {
         state.lastCreate = lastCommit;
@@ -102,6 +100,38 @@ final class CaptureTransition {
             new MirrorHead(request.freshAsOf(), lastCommit, conditionCommit),
             keepsUpload ? current.uploadId() : ""));
     return new Decision.Accepted(lastCommit);
+  }
+
+  private void commitUpload(String uploadId, long number) {
+    if (!uploadId.isEmpty()) {
+      put(Table.IMPORTS.createKey(uploadId), Longs.toByteArray(number));
+      imports.endUpload(uploadId);
+    }
+  }
+
+  /** Records a capture that another copy of this log has decided. Its freshness is unknown. */
+  void replayCapture(String sourceName, CommitRecord.Body body, long number) {
+    CaptureState current = state.captures.getOrDefault(sourceName, CaptureState.INITIAL);
+    supersedeHead(sourceName, current.head(), number);
+    commitUpload(getUploadId(body), number);
+    putState(
+        sourceName,
+        current.withHead(
+            new MirrorHead(LeaderTime.UNKNOWN, number, current.head().conditionCommit())));
+  }
+
+  /** Records that the source's last replayed commit has set its condition. */
+  void replayCondition(String sourceName) {
+    CaptureState current = state.captures.getOrDefault(sourceName, CaptureState.INITIAL);
+    long number = current.head().lastCommit();
+    putState(sourceName, current.withHead(new MirrorHead(LeaderTime.UNKNOWN, number, number)));
+  }
+
+  void replaceCheckpoints(UnaryOperator<byte[]> editor) {
+    Map.copyOf(state.captures)
+        .forEach(
+            (sourceName, capture) ->
+                putState(sourceName, capture.withCheckpoint(editor.apply(capture.checkpoint()))));
   }
 
   /**
@@ -168,9 +198,7 @@ final class CaptureTransition {
       putState(chunk.sourceName(), current.withUploadId(uploadId));
     }
     for (DocumentWrite write : chunk.writes()) {
-      put(
-          CaptureArchive.createBulkChangeKey(write.documentId(), chunk.id()),
-          new byte[] {(byte) write.info().kind().ordinal()});
+      writes.add(CaptureArchive.createBulkChangeEntry(write, chunk.id()));
     }
     state.hasBulkChanges = true;
     return imports.storeChunk(

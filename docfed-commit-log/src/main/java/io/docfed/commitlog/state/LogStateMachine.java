@@ -5,10 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.hash.Hashing;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.protocol.Command;
-import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.io.Codecs;
 import io.docfed.storage.KeyValueStore;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Applies Raft entries in order. Every member reaches the same decisions from the same entries.
@@ -45,24 +45,21 @@ public final class LogStateMachine {
     return decision;
   }
 
-  /** Adds an item to a restored log. Returns false if it is not this log's next commit. */
-  public boolean tryReplayItem(ArchiveItem item) {
-    switch (item) {
-      case ArchiveItem.Data(KeyValueStore.Entry entry) -> store.write(List.of(entry));
-      case ArchiveItem.Committed(CommitRecord record) -> {
-        LogState state = archive.getState();
-        Transition transition =
-            new Transition(
-                store,
-                archive,
-                state.appliedIndex + 1,
-                new EntryTime(state.logMillis, record.wallMillis(), state.getHorizon()));
-        transition.replayCommit(record.body());
-        archive = archive.advanceTo(transition.commit());
-        return archive.getState().position.equals(record.position());
-      }
-    }
-    return true;
+  public ArchiveReplay createReplay() {
+    return new ArchiveReplay(store, this);
+  }
+
+  /** Applies an edit of an {@link ArchiveReplay} as the next entry. */
+  void applyReplay(long wallMillis, Consumer<Transition> edit) {
+    LogState state = archive.getState();
+    Transition transition =
+        new Transition(
+            store,
+            archive,
+            state.appliedIndex + 1,
+            new EntryTime(state.logMillis, wallMillis, state.getHorizon()));
+    edit.accept(transition);
+    archive = archive.advanceTo(transition.commit());
   }
 
   /**

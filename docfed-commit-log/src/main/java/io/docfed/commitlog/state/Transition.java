@@ -68,10 +68,8 @@ final class Transition {
           commitTransactions(batch.listTransactions(), batch.attemptId());
       case Command.Transact(TransactionRequest request) -> commitTransactions(List.of(request), "");
       case Command.Capture(CaptureRequest request) ->
-          new CaptureTransition(archive, state, imports, writes)
-              .commitCapture(request, this::appendCaptured);
-      case Command.UploadCapture(CaptureChunk chunk) ->
-          new CaptureTransition(archive, state, imports, writes).storeChunk(chunk);
+          createCaptureTransition().commitCapture(request, this::appendCaptured);
+      case Command.UploadCapture(CaptureChunk chunk) -> createCaptureTransition().storeChunk(chunk);
       case Command.ChangeDefinition request ->
           commitDefinition(request.change(), request.precondition());
       case Command.Upload upload -> storeChunk(upload);
@@ -112,9 +110,17 @@ final class Transition {
     return state;
   }
 
-  /** Appends a commit that another copy of this log has decided. */
-  void replayCommit(CommitRecord.Body body) {
-    if (body instanceof CommitRecord.Transaction transaction) {
+  CaptureTransition createCaptureTransition() {
+    return new CaptureTransition(archive, state, imports, writes);
+  }
+
+  /**
+   * Appends a commit that another copy of this log has decided: see {@link ArchiveItem.Committed}.
+   */
+  void replayCommit(CommitRecord.Body body, String liveSourceName) {
+    if (!liveSourceName.isEmpty()) {
+      createCaptureTransition().replayCapture(liveSourceName, body, appendCaptured(body));
+    } else if (body instanceof CommitRecord.Transaction transaction) {
       putNumber(
           Table.AMENDMENTS.createKey(transaction.writes().getFirst().info().amendmentId()),
           appendChanges(transaction));
@@ -182,7 +188,7 @@ final class Transition {
     if (!attemptId.isEmpty()) {
       putNumber(
           Table.AMENDMENTS.createKey(AmendmentBatch.formatAttemptKey(attemptId)), firstNumber);
-      new CaptureTransition(archive, state, imports, writes)
+      createCaptureTransition()
           .indexAttempt(new CommittedAttempt(attemptId, firstNumber, requests.size()), requests);
     }
     return new Decision.Accepted(firstNumber);
@@ -286,7 +292,7 @@ final class Transition {
     long number = appendBulkChange(change);
     state.definitionVersion = change.version();
     if (!precondition.keepsFederation()) {
-      new CaptureTransition(archive, state, imports, writes).invalidateFreshness(number);
+      createCaptureTransition().invalidateFreshness(number);
     }
     putNumber(Table.DEFINITIONS.createKey(change.version()), number);
     return new Decision.Accepted(number);

@@ -14,6 +14,7 @@ import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.storage.StoredObject;
 import io.docfed.testing.TestPorts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,7 +91,8 @@ final class TestLogCluster implements AutoCloseable {
   }
 
   void writeBackup(Path file) throws IOException {
-    CommitLogBackup.write(TestAmendments.FEDERATION, topology, transport, file);
+    CommitLogBackup.write(
+        TestAmendments.FEDERATION, topology, transport, StoredObject.ofFile(file));
   }
 
   Peer connectTo(int index) {

@@ -9,15 +9,15 @@ import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Transport;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.wire.DocumentDecoder;
+import io.docfed.storage.StoredObject;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.FileOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.zip.Deflater;
@@ -36,10 +36,16 @@ public final class ShardBackup {
   private ShardBackup() {}
 
   /** Writes and syncs {@code file}. {@code chunks} are those of a {@link ShardExport}. */
-  public static void write(Path file, Shard shard, LogPosition position, Iterator<byte[]> chunks)
+  public static void write(
+      StoredObject file, Shard shard, LogPosition position, Iterator<byte[]> chunks)
       throws IOException {
-    try (FileOutputStream target = new FileOutputStream(file.toFile());
-        FastGzipStream gzip = new FastGzipStream(target)) {
+    file.writeContent(target -> writeChunks(target, shard, position, chunks));
+  }
+
+  private static void writeChunks(
+      OutputStream target, Shard shard, LogPosition position, Iterator<byte[]> chunks)
+      throws IOException {
+    try (FastGzipStream gzip = new FastGzipStream(target)) {
       DataOutputStream output = new DataOutputStream(gzip);
       output.writeUTF(describe(shard));
       output.writeLong(position.number());
@@ -50,13 +56,11 @@ public final class ShardBackup {
         output.write(chunk);
       }
       output.writeInt(0);
-      gzip.finish();
-      target.getFD().sync();
     }
   }
 
   /** Reads all of {@code file}, and throws unless it is an intact backup of {@code shard}. */
-  public static void verify(Path file, Shard shard) throws IOException {
+  public static void verify(StoredObject file, Shard shard) throws IOException {
     try (Reader reader = new Reader(file)) {
       reader.readPosition(shard);
       Iterators.advance(reader, Integer.MAX_VALUE);
@@ -71,7 +75,7 @@ public final class ShardBackup {
    * Replaces the store in a stopped node's {@code directory}. When the node starts, it replays the
    * later commits from the log. Call {@link #verify} first.
    */
-  public static void restore(Path file, Schema schema, Shard shard, Path directory)
+  public static void restore(StoredObject file, Schema schema, Shard shard, Path directory)
       throws IOException {
     try (Reader reader = new Reader(file);
         ShardStorage storage = new ShardStorage(schema, shard, directory)) {
@@ -79,7 +83,7 @@ public final class ShardBackup {
     }
   }
 
-  public static LogPosition readPosition(Path file, Shard shard) throws IOException {
+  public static LogPosition readPosition(StoredObject file, Shard shard) throws IOException {
     try (Reader reader = new Reader(file)) {
       return reader.readPosition(shard);
     }
@@ -90,7 +94,7 @@ public final class ShardBackup {
       implements Closeable {}
 
   /** Call {@link #verify} first. */
-  public static IdIterator openIds(Path file, Shard shard) throws IOException {
+  public static IdIterator openIds(StoredObject file, Shard shard) throws IOException {
     Reader reader = new Reader(file);
     reader.readPosition(shard);
     Iterator<DocumentId> ids =
@@ -109,8 +113,15 @@ public final class ShardBackup {
     };
   }
 
-  private static IOException reportDamage(Path file, @Nullable IOException cause) {
-    return new IOException("the backup file " + file + " cannot be used: " + cause, cause);
+  private static IOException reportDamage(StoredObject file, @Nullable IOException cause) {
+    return new IOException(
+        "the backup file " + file + " cannot be used: " + describeFailure(cause), cause);
+  }
+
+  private static String describeFailure(@Nullable IOException cause) {
+    return cause == null || cause instanceof EOFException
+        ? "it is truncated"
+        : String.valueOf(cause.getMessage());
   }
 
   private static String describe(Shard shard) {
@@ -127,11 +138,10 @@ public final class ShardBackup {
   private static final class Reader extends AbstractIterator<byte[]> implements AutoCloseable {
     private final DataInputStream input;
 
-    Reader(Path file) throws IOException {
+    Reader(StoredObject file) throws IOException {
       input =
           new DataInputStream(
-              new BufferedInputStream(
-                  new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)));
+              new BufferedInputStream(new GZIPInputStream(file.openInput(), BUFFER_BYTES)));
     }
 
     LogPosition readPosition(Shard shard) throws IOException {

@@ -37,6 +37,7 @@ import io.docfed.source.testing.OrderGenerator;
 import io.docfed.source.testing.Orders;
 import io.docfed.source.version.VersionedStore;
 import io.docfed.source.wire.SubqueryCodec;
+import io.docfed.storage.StoredObject;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -422,7 +423,7 @@ class SourceNodeTest {
     Path file = directory.resolve("backup");
     Peer peer = cluster.transport.connect(cluster.topology.getNode("shop-0"));
     try (ShardExport export = ShardExport.open(peer, cluster.shard, head.snapshot())) {
-      ShardBackup.write(file, cluster.shard, head.position(), export);
+      ShardBackup.write(StoredObject.ofFile(file), cluster.shard, head.position(), export);
     }
     cluster.emptyDisk(0);
     cluster.startNode(0);
@@ -430,15 +431,16 @@ class SourceNodeTest {
     assertUnreachable(() -> cluster.execute(COUNT), "lacks the documents imported by commit 1");
 
     cluster.nodes[0].close();
-    ShardBackup.verify(file, cluster.shard);
-    ShardBackup.restore(file, Orders.SCHEMA, cluster.shard, cluster.getDirectory(0));
+    ShardBackup.verify(StoredObject.ofFile(file), cluster.shard);
+    ShardBackup.restore(
+        StoredObject.ofFile(file), Orders.SCHEMA, cluster.shard, cluster.getDirectory(0));
     restartAndAwait(0);
     cluster.assertServesExpectedData();
 
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
-    assertThatThrownBy(() -> ShardBackup.verify(file, cluster.shard))
+    assertThatThrownBy(() -> ShardBackup.verify(StoredObject.ofFile(file), cluster.shard))
         .hasMessageContaining("cannot be used");
   }
 

@@ -11,10 +11,9 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.backup.ShardBackup;
+import io.docfed.storage.StoredObject;
 import io.docfed.store.postgresql.PostgresStoreProvider;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param federation the cluster's, of which the backup's is an earlier version
  * @param getShardFile returns the backup's file of a shard, which need not exist
  */
-public record HeaderlessItems(Federation federation, Function<Shard, Path> getShardFile) {
+public record HeaderlessItems(Federation federation, Function<Shard, StoredObject> getShardFile) {
   /** The last format that omits them. */
   public static final int FORMAT_VERSION = 1;
 
@@ -77,7 +76,7 @@ public record HeaderlessItems(Federation federation, Function<Shard, Path> getSh
     try (Closer closer = Closer.create()) {
       List<Iterator<DocumentId>> rootIds = new ArrayList<>();
       for (Shard root : rootShards) {
-        if (Files.exists(getShardFile.apply(root))) {
+        if (getShardFile.apply(root).exists()) {
           rootIds.add(closer.register(ShardBackup.openIds(getShardFile.apply(root), root)));
         }
       }
