@@ -68,3 +68,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The slot of {{ $labels.source }} retains over 10 GB in its owner's database."
+      - alert: DocfedDiskLow
+        expr: 'min by (node) (docfed_node_disk_free_bytes / docfed_node_disk_size_bytes) < 0.2'
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is over 80% full."
+      - alert: DocfedDiskFillsWithinAWeek
+        expr: 'min by (node) (predict_linear((docfed_node_disk_free_bytes >= 0)[1d:5m], 7 * 86400)) < 0'
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "At the last day's rate, the disk of {{ $labels.node }} is full within a week."
+      - alert: DocfedAuditFilesNotMoved
+        expr: 'docfed_audit_waiting_files > 0'
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot move its audit files to audit_storage."

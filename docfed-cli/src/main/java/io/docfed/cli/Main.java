@@ -2,6 +2,7 @@ package io.docfed.cli;
 
 import com.google.common.base.Throwables;
 import io.docfed.benchmark.history.HistoryCommand;
+import io.docfed.cli.audit.AuditCommand;
 import io.docfed.cli.backup.BackupCommand;
 import io.docfed.cli.backup.RecoverCommand;
 import io.docfed.cli.backup.RestoreCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.Command;
       BackupCommand.class,
       RestoreCommand.class,
       RecoverCommand.class,
+      AuditCommand.class,
       BenchCommand.class,
       TpchCommand.class,
       HistoryCommand.class,

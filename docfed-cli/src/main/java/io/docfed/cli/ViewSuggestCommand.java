@@ -4,17 +4,19 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.docfed.cli.audit.StoredAuditFiles;
 import io.docfed.cli.io.CommandException;
 import io.docfed.mediator.load.TextStreams;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.json.JsonInput;
+import io.docfed.storage.DirectoryStorage;
+import io.docfed.storage.StoredObject;
 import io.docfed.view.suggest.ViewAdvisor;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -52,9 +55,10 @@ final class ViewSuggestCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "AUDIT_FILE",
-      arity = "1..*",
       description = "The mediators' audit.jsonl files, or their gzipped archives.")
   private List<Path> auditFiles = List.of();
+
+  @Mixin private StoredAuditFiles storedFiles = new StoredAuditFiles();
 
   @Override
   public Integer call() throws IOException {
@@ -62,9 +66,15 @@ final class ViewSuggestCommand implements Callable<Integer> {
       throw new CommandException(
           "--min-share must be above 0 and at most 100, but is " + minSharePercent);
     }
+    if (auditFiles.isEmpty() && !storedFiles.hasLocation()) {
+      throw new CommandException("give audit files, or --from");
+    }
     ViewAdvisor advisor = new ViewAdvisor(FederationLoader.load(config));
     for (Path file : auditFiles) {
-      readStatements(file, advisor);
+      readStatements(new StoredObject(new DirectoryStorage(Path.of("")), file.toString()), advisor);
+    }
+    if (storedFiles.hasLocation()) {
+      storedFiles.readFiles(file -> readStatements(file, advisor));
     }
     if (advisor.getSearchCount() == 0) {
       throw new CommandException("the audit files have no search that is valid in " + config);
@@ -85,8 +95,8 @@ final class ViewSuggestCommand implements Callable<Integer> {
   }
 
   /** The file of a running or crashed mediator may have part of a record. */
-  private static void readStatements(Path file, ViewAdvisor advisor) throws IOException {
-    try (InputStream raw = Files.newInputStream(file);
+  private static void readStatements(StoredObject file, ViewAdvisor advisor) throws IOException {
+    try (InputStream raw = file.openInput();
         BufferedReader reader =
             new BufferedReader(
                 new InputStreamReader(TextStreams.openUtf8(raw), StandardCharsets.UTF_8))) {

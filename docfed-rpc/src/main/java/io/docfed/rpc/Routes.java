@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * The methods that a server offers. The commit log uses numbers 1..99, sources 100..199, mediators
- * 200..299, and materialized views 300 and above.
+ * 200..299, and materialized views 300 and above. The highest number is that of {@link DiskUsage}.
  *
  * <p>A handler's {@link io.docfed.model.DocfedException} reaches the caller with its code and
  * message. Any other exception is logged, and reaches the caller as {@code INTERNAL}.

@@ -8,6 +8,7 @@ import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.query.QueryService;
 import io.docfed.model.Deadline;
 import io.docfed.model.schema.Schema;
+import io.docfed.objectstorage.StorageSettings;
 import io.docfed.rpc.ReloadingTlsContext;
 import io.docfed.server.api.AccountEndpoints;
 import io.docfed.server.api.AmendmentEndpoints;
@@ -27,6 +28,7 @@ import io.docfed.server.http.Route;
 import io.docfed.server.net.ClientListeners;
 import io.docfed.server.postgres.PostgresProtocol;
 import io.docfed.server.request.AuditLog;
+import io.docfed.server.request.AuditMover;
 import io.docfed.server.request.QueryTracer;
 import io.docfed.server.request.RequestTracker;
 import io.docfed.server.request.RevocationMonitor;
@@ -63,6 +65,7 @@ public final class ClientServer implements AutoCloseable {
   private final ServerOptions options;
   private final ClientListeners listeners;
   private final @Nullable AuditLog auditLog;
+  private final @Nullable AuditMover auditMover;
   private final @Nullable QueryTracer tracer;
   private final RequestTracker tracker;
   private final RevocationMonitor revocations;
@@ -82,7 +85,8 @@ public final class ClientServer implements AutoCloseable {
       CommitLog commitLog,
       MediatorSettings settings,
       AdmissionController admission,
-      Path dataDirectory)
+      Path dataDirectory,
+      String nodeName)
       throws IOException {
     options = settings.options();
     Supplier<SslContext> tls = createTls(settings);
@@ -105,6 +109,15 @@ public final class ClientServer implements AutoCloseable {
         new ClientListeners(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS));
     ServerMetrics metrics = new ServerMetrics(admission, listeners::getConnectionCount);
+    StorageSettings auditStorage = options.auditStorage();
+    auditMover =
+        auditStorage == null
+            ? null
+            : new AuditMover(dataDirectory.resolve("audit"), auditStorage, nodeName);
+    metrics.registerAuditGauge(auditMover);
+    if (auditMover != null) {
+      auditMover.start();
+    }
     tracker = new RequestTracker(admission, metrics, auditLog, options.slowQueryThreshold());
     QueryTracer.Settings tracing = options.tracing();
     tracer =
@@ -121,6 +134,7 @@ public final class ClientServer implements AutoCloseable {
           metrics.removeNodeGauges();
           metrics.registerCacheCounters(runtime.mediator().getCacheStore());
           runtime.cluster().registerGauges(metrics);
+          runtime.disks().registerGauges(metrics);
           ViewEndpoint.registerGauges(runtime.views(), metrics);
         });
 
@@ -289,6 +303,9 @@ public final class ClientServer implements AutoCloseable {
     awaitIdle(Duration.ofSeconds(2));
     if (auditLog != null) {
       auditLog.close();
+    }
+    if (auditMover != null) {
+      auditMover.close();
     }
   }
 }

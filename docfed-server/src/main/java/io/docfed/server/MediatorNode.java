@@ -24,6 +24,7 @@ import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.server.runtime.ClusterMonitor;
 import io.docfed.server.runtime.DefinitionStatus;
+import io.docfed.server.runtime.DiskGauges;
 import io.docfed.server.runtime.MediatorRuntime;
 import io.docfed.server.runtime.RuntimeHolder;
 import io.docfed.source.client.RemoteSources;
@@ -129,8 +130,9 @@ public final class MediatorNode implements AutoCloseable {
               node.host.getDefinitions().getCommitLog(),
               settings,
               node.admission,
-              directory);
-      node.host.start(new Routes(), node::switchTo);
+              directory,
+              bootstrap.nodeName());
+      node.host.start(directory, new Routes(), node::switchTo);
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
@@ -246,20 +248,23 @@ public final class MediatorNode implements AutoCloseable {
     Map<Topology.Node, Peer> monitorPeers = new HashMap<>();
     Consumer<NodeDefinition> publisher =
         published -> {
-          List<Topology.Node> sourceNodes = published.topology().getNodes(Topology.Role.SOURCE);
+          List<Topology.Node> nodes = published.topology().nodes();
           Map<Topology.Node, Peer> removedPeers =
-              Maps.filterKeys(monitorPeers, node -> !sourceNodes.contains(node));
+              Maps.filterKeys(monitorPeers, node -> !nodes.contains(node));
           removedPeers.values().forEach(Peer::closeLater);
           removedPeers.clear();
-          List<Peer> sourcePeers =
-              sourceNodes.stream()
+          List<Peer> peers =
+              nodes.stream()
                   .map(node -> monitorPeers.computeIfAbsent(node, transport::connect))
                   .toList();
+          List<Peer> sourcePeers =
+              peers.stream().filter(peer -> peer.getNode().role() == Topology.Role.SOURCE).toList();
           host.openGate(published, routes);
           runtimes.publish(
               new MediatorRuntime(
                   mediator,
                   new ClusterMonitor(federation, commitLog, sourcePeers),
+                  new DiskGauges(peers),
                   views,
                   DefinitionStatus.createMonitor(host.getDefinitions(), published.definition())));
         };

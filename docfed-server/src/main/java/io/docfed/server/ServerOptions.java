@@ -5,6 +5,7 @@ import com.google.common.base.Enums;
 import io.docfed.mediator.admission.AdmissionLimits;
 import io.docfed.mediator.query.EarlyReadPolicy;
 import io.docfed.model.config.ConfigNode;
+import io.docfed.objectstorage.StorageSettings;
 import io.docfed.server.auth.OidcSettings;
 import io.docfed.server.request.QueryTracer;
 import java.net.URI;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowPlaintext whether a mediator without a certificate may listen off loopback
  * @param documentCacheBytes the size of the document cache, outside the heap, or 0 for none
  * @param auditMaxBytes the size of all rotated audit files together, or 0 to write no audit log
+ * @param auditStorage where the closed audit files move, or null
  * @param drainGrace how long a stopping mediator keeps serving while it reports itself unhealthy
  * @param warmUpTime how long a mediator runs sample searches before it reports itself healthy
  */
@@ -32,6 +34,7 @@ public record ServerOptions(
     long documentCacheBytes,
     EarlyReadPolicy.Mode earlyReads,
     long auditMaxBytes,
+    @Nullable StorageSettings auditStorage,
     Duration slowQueryThreshold,
     Duration drainGrace,
     Duration warmUpTime) {
@@ -59,6 +62,7 @@ public record ServerOptions(
         "document_cache_mib",
         "early_reads",
         "audit_max_mib",
+        "audit_storage",
         "slow_query_ms",
         "drain_grace_ms",
         "warm_up_ms",
@@ -86,6 +90,7 @@ public record ServerOptions(
             .map(ServerOptions::parseEarlyReads)
             .orElse(EarlyReadPolicy.Mode.AUTO),
         (long) getInt(section, "audit_max_mib", 0, Integer.MAX_VALUE, Integer.MAX_VALUE) << 20,
+        parseAuditStorage(section, baseDirectory),
         Duration.ofMillis(getInt(section, "slow_query_ms", 0, MAX_MILLIS, 1000)),
         Duration.ofMillis(getInt(section, "drain_grace_ms", 0, MAX_MILLIS, 2000)),
         Duration.ofMillis(getInt(section, "warm_up_ms", 0, MAX_MILLIS, 5000)));
@@ -108,6 +113,7 @@ public record ServerOptions(
             documentCacheBytes,
             earlyReads,
             auditMaxBytes,
+            auditStorage,
             slowQueryThreshold,
             drainGrace,
             warmUpTime);
@@ -128,6 +134,28 @@ public record ServerOptions(
     return new ClientTls(
         baseDirectory.resolve(node.get("certificate").asString()),
         baseDirectory.resolve(node.get("private_key").asString()));
+  }
+
+  private static @Nullable StorageSettings parseAuditStorage(
+      ConfigNode section, Path baseDirectory) {
+    ConfigNode node = section.find("audit_storage").orElse(null);
+    if (node == null) {
+      return null;
+    }
+    if (section.find("audit_max_mib").isPresent()) {
+      throw node.createError(
+          "cannot be combined with audit_max_mib, which deletes records that have not been moved");
+    }
+    node.checkKeys("location", "s3_endpoint", "s3_region", "s3_profile", "encryption_key_file");
+    String location = node.get("location").asString();
+    return new StorageSettings(
+        StorageSettings.isUrl(location) ? location : baseDirectory.resolve(location).toString(),
+        node.find("s3_endpoint").map(ConfigNode::asString).orElse(null),
+        node.find("s3_region").map(ConfigNode::asString).orElse(null),
+        node.find("s3_profile").map(ConfigNode::asString).orElse(null),
+        node.find("encryption_key_file")
+            .map(file -> baseDirectory.resolve(file.asString()))
+            .orElse(null));
   }
 
   private static QueryTracer.Settings parseTracing(ConfigNode node) {

@@ -29,6 +29,7 @@ import io.docfed.server.auth.Tokens;
 import io.docfed.server.json.Json;
 import io.docfed.server.runtime.ClusterMonitor;
 import io.docfed.server.runtime.DefinitionStatus;
+import io.docfed.server.runtime.DiskGauges;
 import io.docfed.server.runtime.MediatorRuntime;
 import io.docfed.server.runtime.RuntimeHolder;
 import io.docfed.source.client.RemoteSources;
@@ -195,6 +196,7 @@ final class TestCluster implements AutoCloseable {
         new MediatorRuntime(
             mediator,
             new ClusterMonitor(federation, mediator.commitLog(), sourcePeers),
+            new DiskGauges(sourcePeers),
             ViewMonitor.NONE,
             () -> new DefinitionStatus(1, Instant.EPOCH.toString(), List.of(), null)));
     ClientServer started =
@@ -203,7 +205,8 @@ final class TestCluster implements AutoCloseable {
             mediator.commitLog(),
             settings,
             new AdmissionController(settings.options().limits()),
-            mediatorDirectory);
+            mediatorDirectory,
+            "mediator");
     resources.register(started::close);
     return started;
   }

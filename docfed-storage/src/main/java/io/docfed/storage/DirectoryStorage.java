@@ -53,7 +53,7 @@ public record DirectoryStorage(Path root) implements ObjectStorage {
   @Override
   public List<String> listNames(String directory) throws IOException {
     Path path = root.resolve(directory);
-    return Files.notExists(path)
+    return Files.notExists(path) || (!directory.isEmpty() && Files.isRegularFile(path))
         ? List.of()
         : MoreFiles.listFiles(path).stream()
             .map(file -> file.getFileName().toString())

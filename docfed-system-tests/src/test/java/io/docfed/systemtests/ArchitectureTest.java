@@ -30,6 +30,7 @@ class ArchitectureTest {
           "source",
           "definition",
           "commitlog",
+          "objectstorage",
           "storage",
           "planner",
           "rpc",

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import com.sun.net.httpserver.HttpServer;
 import io.docfed.cli.Main;
 import io.docfed.systemtests.fixture.ApiClient;
@@ -17,16 +19,21 @@ import io.docfed.systemtests.fixture.Polling;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MonitoringTest {
   private static final String SEARCH =
@@ -125,13 +132,76 @@ class MonitoringTest {
     }
   }
 
+  @Test
+  void closedAuditFileMovesToTheStorageAndEveryNodeReportsItsDisk(@TempDir Path root)
+      throws Exception {
+    Path keyFile = Files.write(root.resolve("key"), Base64.getEncoder().encode(new byte[32]));
+    ObjectNode settings = Json.createObject();
+    settings
+        .withObject("/mediator/audit_storage")
+        .put("location", root.resolve("audit").toString())
+        .put("encryption_key_file", keyFile.toString());
+    try (LocalFederation federation = startFederation("embedded", settings)) {
+      ApiClient client = federation.getClient(0);
+      Path directory = federation.getClusterFile().path().getParent();
+      client.sendQuery(SEARCH).requireSuccess();
+      federation.stopNode("mediator-0");
+      Path auditDirectory = directory.resolve("mediator-0/data/audit");
+      String records = Files.readString(auditDirectory.resolve("audit.jsonl"));
+      // The next record then rotates the file.
+      Files.setLastModifiedTime(auditDirectory.resolve("audit.jsonl"), FileTime.fromMillis(0));
+      federation.restartNode("mediator-0");
+      client.sendQuery(SEARCH).requireSuccess();
+      Polling.waitUntil(
+          "only the open file is left", () -> MoreFiles.listFiles(auditDirectory).size() == 1);
+
+      List<String> options =
+          List.of(
+              "--from",
+              root.resolve("audit").toString(),
+              "--encryption-key-file",
+              keyFile.toString());
+      assertThat(runDocfed(List.of("audit"), options).requireSuccess())
+          .isEqualTo(records)
+          .contains("FAILED");
+      assertThat(runDocfed(List.of("audit", "--since", "2999-01-01"), options).requireSuccess())
+          .isEmpty();
+      assertThat(runDocfed(List.of("audit"), options.subList(0, 2)).standardError())
+          .contains("is encrypted");
+      assertThat(
+              runDocfed(
+                      List.of(
+                          "view",
+                          "suggest",
+                          "--config",
+                          directory.resolve("federation.yaml").toString()),
+                      options)
+                  .requireSuccess())
+          .contains("From 1 searches");
+
+      String metrics =
+          HttpClient.newHttpClient()
+              .send(
+                  client.createRequest("/v1/metrics").build(), HttpResponse.BodyHandlers.ofString())
+              .body();
+      assertThat(federation.getClusterFile().nodes())
+          .allSatisfy(
+              node ->
+                  assertThat(metrics)
+                      .containsPattern(
+                          "docfed_node_disk_free_bytes.node=.%s.. [1-9]".formatted(node.name())));
+    }
+  }
+
   private static Commands.Result runQueries(Path directory, String... arguments)
       throws IOException, InterruptedException {
-    List<String> words =
-        Stream.of(
-                List.of("queries"), List.of(arguments), List.of("--data-dir", directory.toString()))
-            .flatMap(List::stream)
-            .toList();
+    return runDocfed(
+        Lists.asList("queries", arguments), List.of("--data-dir", directory.toString()));
+  }
+
+  private static Commands.Result runDocfed(List<String> command, List<String> options)
+      throws IOException, InterruptedException {
+    List<String> words = Stream.concat(command.stream(), options.stream()).toList();
     return Commands.runCommand(
         new ProcessBuilder(
             Commands.createJavaCommand(List.of("-XX:TieredStopAtLevel=1"), Main.class, words)));

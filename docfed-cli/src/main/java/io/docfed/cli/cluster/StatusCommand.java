@@ -10,11 +10,14 @@ import io.docfed.cli.node.ClusterConnection;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.PlacementFile;
 import io.docfed.mediator.live.LiveSourceStatus;
+import io.docfed.rpc.DiskUsage;
 import io.docfed.source.retention.LogRetention;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -51,14 +54,38 @@ final class StatusCommand implements Callable<Integer> {
       List<LiveSourceStatus> liveSources = new ClusterLiveSources(cluster).fetchStatuses();
       LogRetention.Plan retention =
           liveSources.isEmpty() ? null : new ClusterLiveSources(cluster).fetchRetention();
+      Map<String, DiskUsage> disks =
+          DiskUsage.fetchAll(
+              statuses.stream()
+                  .filter(status -> status.code() != null)
+                  .map(status -> cluster.getConnection().getPeer(status.node()))
+                  .toList());
       System.out.println(
           json
-              ? formatJson(cluster.getDirectory(), statuses, liveSources, retention)
+              ? formatJson(cluster.getDirectory(), statuses, disks, liveSources, retention)
               : formatTable(statuses)
                   + formatLiveSources(liveSources)
-                  + formatRetention(retention));
+                  + formatRetention(retention)
+                  + formatLowDisks(disks));
     }
     return 0;
+  }
+
+  private static String formatLowDisks(Map<String, DiskUsage> disks) {
+    String lines =
+        disks.entrySet().stream()
+            .filter(entry -> entry.getValue().isLow())
+            .sorted(Map.Entry.comparingByKey())
+            .map(
+                entry ->
+                    String.format(
+                        Locale.ROOT,
+                        "%nwarning: the disk of %s has only %,d of %,d MiB free",
+                        entry.getKey(),
+                        entry.getValue().freeBytes() >> 20,
+                        entry.getValue().totalBytes() >> 20))
+            .collect(Collectors.joining());
+    return lines.isEmpty() ? "" : "\n" + lines;
   }
 
   private static String formatRetention(LogRetention.@Nullable Plan plan) {
@@ -130,6 +157,7 @@ final class StatusCommand implements Callable<Integer> {
   private static String formatJson(
       ClusterDirectory directory,
       List<NodeStatus> statuses,
+      Map<String, DiskUsage> disks,
       List<LiveSourceStatus> liveSources,
       LogRetention.@Nullable Plan retention) {
     ObjectNode root = MediatorClient.createObject();
@@ -141,6 +169,7 @@ final class StatusCommand implements Callable<Integer> {
     ArrayNode entries = root.putArray("nodes");
     for (NodeStatus status : statuses) {
       NodeConfig node = status.node();
+      DiskUsage disk = disks.get(node.getName());
       entries
           .addObject()
           .put("name", node.getName())
@@ -150,7 +179,10 @@ final class StatusCommand implements Callable<Integer> {
           .put("address", Objects.requireNonNullElse(node.http(), node.getAddress()).toString())
           .put("data_dir", directory.getNodeDirectory(node.getName()).toString())
           .put("state", status.state())
-          .put("detail", status.detail());
+          .put("detail", status.detail())
+          .put("disk_free_bytes", disk == null ? null : disk.freeBytes())
+          .put("disk_size_bytes", disk == null ? null : disk.totalBytes())
+          .put("disk_is_low", disk != null && disk.isLow());
       if (ClusterConnection.LEADER_DETAIL.equals(status.detail())) {
         root.put("log_leader", node.getName());
       }

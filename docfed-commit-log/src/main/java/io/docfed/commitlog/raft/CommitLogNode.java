@@ -14,6 +14,7 @@ import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.rpc.Credentials;
+import io.docfed.rpc.DiskUsage;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
@@ -196,6 +197,7 @@ public final class CommitLogNode implements AutoCloseable {
           call ->
               CommitLogBackup.sendArchive(
                   call, stateMachine.getArchive(), store, directory, this::stopOnFailure));
+      DiskUsage.addRoute(routes, directory);
       closers.push(transport.listen(topology.getNode(nodeName), routes)::close);
       SpaceReclaimer reclaimer =
           new SpaceReclaimer(node, store, stateMachine, disks, member, peers);

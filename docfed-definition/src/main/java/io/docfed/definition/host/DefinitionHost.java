@@ -18,11 +18,13 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.config.ConfigException;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.DefinitionBinding;
+import io.docfed.rpc.DiskUsage;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.RpcServer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -93,7 +95,8 @@ public final class DefinitionHost implements AutoCloseable {
   }
 
   /** Listens, and follows the definition. {@code ownRoutes} answer whatever the version is. */
-  public void start(Routes ownRoutes, Role role) throws IOException {
+  public void start(Path dataDirectory, Routes ownRoutes, Role role) throws IOException {
+    DiskUsage.addRoute(ownRoutes, dataDirectory);
     server = transport.listen(bootstrap.getNode(), ownRoutes.setFallback(gate::admit));
     thread = Thread.ofPlatform().daemon().name("definition").start(() -> followVersions(role));
   }

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /** The rotated audit files. Compresses them in the background, and bounds their total size. */
 final class AuditArchive implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditArchive.class);
-  private static final String PREFIX = "audit-";
+  static final String PREFIX = "audit-";
+  static final String COMPRESSED_SUFFIX = ".jsonl.gz";
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmmss.SSS").withZone(ZoneOffset.UTC);
 
@@ -48,12 +49,13 @@ final class AuditArchive implements AutoCloseable {
 
   private void compressAndTrim() {
     try {
-      for (Path file : listFiles(".jsonl")) {
+      for (Path file : listFiles(directory, ".jsonl")) {
         compressFile(file);
       }
       long totalBytes = 0;
-      for (Path file : listFiles(".jsonl.gz").reversed()) {
-        totalBytes += Files.size(file);
+      for (Path file : listFiles(directory, COMPRESSED_SUFFIX).reversed()) {
+        // An AuditMover may have deleted it.
+        totalBytes += file.toFile().length();
         if (totalBytes > maxTotalBytes) {
           LOG.warn("deleting {}, because the audit files exceed audit_max_mib", file);
           Files.delete(file);
@@ -80,7 +82,7 @@ final class AuditArchive implements AutoCloseable {
   }
 
   /** Returns the oldest first. */
-  private List<Path> listFiles(String suffix) throws IOException {
+  static List<Path> listFiles(Path directory, String suffix) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .filter(

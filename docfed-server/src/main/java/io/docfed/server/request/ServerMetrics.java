@@ -84,6 +84,17 @@ public final class ServerMetrics {
         .register(registry);
   }
 
+  /** Registers a gauge for a node of any role. */
+  public void registerNodeGauge(String name, Topology.Node node, Supplier<Number> value) {
+    Gauge.builder("docfed.node." + name, value).tags("node", node.name()).register(registry);
+  }
+
+  public void registerAuditGauge(@Nullable AuditMover mover) {
+    Gauge.builder(
+            "docfed.audit.waiting.files", () -> mover == null ? 0 : mover.getWaitingFileCount())
+        .register(registry);
+  }
+
   public void registerLiveSourceGauge(String name, String sourceName, Supplier<Number> value) {
     Gauge.builder("docfed.live." + name, value).tags("source", sourceName).register(registry);
   }

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 public record MediatorRuntime(
     Mediator mediator,
     ClusterMonitor cluster,
+    DiskGauges disks,
     ViewMonitor views,
     Supplier<DefinitionStatus> definition) {
   public Federation getFederation() {

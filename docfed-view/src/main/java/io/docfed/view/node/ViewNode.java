@@ -69,7 +69,7 @@ public final class ViewNode implements AutoCloseable {
       throws IOException {
     ViewNode node = new ViewNode(bootstrap, directory, settings);
     try {
-      node.definitionHost.start(new Routes(), node::switchTo);
+      node.definitionHost.start(directory, new Routes(), node::switchTo);
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;

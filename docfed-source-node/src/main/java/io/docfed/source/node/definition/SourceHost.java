@@ -102,6 +102,7 @@ public final class SourceHost implements AutoCloseable {
     SourceHost source = new SourceHost(bootstrap, directory, companion);
     try {
       source.host.start(
+          directory,
           new Routes()
               .addInline(SourceMethods.STATUS, call -> call.respond(source.getStatus().encode()))
               .addBlocking(Vote.METHOD, call -> source.vote(call).encode()),
