@@ -165,6 +165,11 @@ class BackupTest {
           .contains("before a restore");
       restoreCluster(backup);
       assertThat(readAllDossiers()).isEqualTo(atEnd);
+      setDuty(1, "8.00");
+      JsonNode afterRestore = readAllDossiers();
+      cluster.runCommand("backup", "--incremental", "--output", backup).requireSuccess();
+      restoreCluster(backup);
+      assertThat(readAllDossiers()).isEqualTo(afterRestore);
 
       cluster.runCommand("cluster", "down").requireSuccess();
       DirectoryStorage commits = new DirectoryStorage(Path.of(backup, "commits"));

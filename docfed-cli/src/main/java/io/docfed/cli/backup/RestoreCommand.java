@@ -12,6 +12,7 @@ import io.docfed.cli.node.PlacementFile;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Topology;
 import io.docfed.source.node.recovery.SurvivingDatabase;
@@ -160,11 +161,27 @@ public final class RestoreCommand implements Callable<Integer> {
                   + " nodes at snapshot "
                   + (restoredLog == null ? snapshot : restoredLog.snapshot())
                   + "; start them now");
+          if (restoresAllNodes) {
+            warnOfLiveAmendments(config);
+          }
         }
       }
     }
     if (restoresAllNodes) {
       System.err.println(ACCOUNT_NOTICE);
+    }
+  }
+
+  private static void warnOfLiveAmendments(ClusterConfig config) {
+    List<String> names =
+        config.federation().listLiveSources().stream()
+            .filter(Source::hasPreparedWrites)
+            .map(Source::name)
+            .toList();
+    if (!names.isEmpty()) {
+      System.err.printf(
+          "warning: the databases of %s keep their parts of all amendments after this snapshot, and the other sources have lost theirs. Find those amendments in the audit log, and correct their documents before you confirm the users%n",
+          String.join(", ", names));
     }
   }
 

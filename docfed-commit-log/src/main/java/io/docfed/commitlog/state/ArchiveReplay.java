@@ -34,7 +34,7 @@ public final class ArchiveReplay {
         lastCommit = commit;
         machine.applyReplay(
             record.wallMillis(),
-            transition -> transition.replayCommit(record.body(), commit.liveSourceName()));
+            transition -> transition.replayCommit(record, commit.liveSourceName()));
         return machine.getArchive().getState().position.equals(record.position());
       }
     }

@@ -60,6 +60,11 @@ record CommitGaps(ImmutableSortedMap<Long, Long> nextByPrevious) {
         : withGap(headNumber, selectNumber(minNumber + MAX_HISTORY_LENGTH, logId));
   }
 
+  /** Gives the next commit the number that another copy of the log has given it. */
+  CommitGaps continueAt(long headNumber, long nextNumber) {
+    return nextNumber <= headNumber || getNextNumber(headNumber) == nextNumber ? this : withGap(headNumber, nextNumber);
+  }
+
   private static long selectNumber(long minNumber, long logId) {
     long start = Math.max(minNumber, MIN_RESTORED_NUMBER);
     return start + logId % Math.max(1, (NUMBER_LIMIT - start) / GAP_DIVISOR);

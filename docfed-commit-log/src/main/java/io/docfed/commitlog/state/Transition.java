@@ -117,7 +117,10 @@ final class Transition {
   /**
    * Appends a commit that another copy of this log has decided: see {@link ArchiveItem.Committed}.
    */
-  void replayCommit(CommitRecord.Body body, String liveSourceName) {
+  void replayCommit(CommitRecord record, String liveSourceName) {
+    // A restore may lie between two commits. The checksum still proves that none is missing.
+    state.gaps = state.gaps.continueAt(state.position.number(), record.position().number());
+    CommitRecord.Body body = record.body();
     if (!liveSourceName.isEmpty()) {
       createCaptureTransition().replayCapture(liveSourceName, body, appendCaptured(body));
     } else if (body instanceof CommitRecord.Transaction transaction) {

@@ -101,7 +101,8 @@ class LiveBackupTest {
                   .standardError())
           .contains("is not the key of s3://");
       assertThat(cluster.getDataDirectory().resolve("nodes")).doesNotExist();
-      cluster.runCommand(createRestore("--until", "" + snapshot)).requireSuccess();
+      assertThat(cluster.runCommand(createRestore("--until", "" + snapshot)).standardError())
+          .contains("at snapshot " + snapshot + ";", "the databases of south keep their parts");
       cluster.runUp().requireSuccess();
 
       JsonNode orders = waitForCurrentOrders().path("rows");
