@@ -111,8 +111,8 @@ final class CaptureSession implements AutoCloseable {
     Checkpoint checkpoint = lease.getCheckpoint();
     if (checkpoint.isOutdated()) {
       resynchronizationReason = "the cluster was restored from an incremental backup";
-      LOG.info(
-          "Source {} resynchronizes, because {}", environment.source(), resynchronizationReason);
+      LOG.warn(
+          "Source {} needs a resynchronization: {}", environment.source(), resynchronizationReason);
     }
     position = checkpoint.position();
     state = new BatchComparison.State(lease.readInitialCondition(), checkpoint.hasHiddenItems());

@@ -145,12 +145,13 @@ class MonitoringTest {
       ApiClient client = federation.getClient(0);
       Path directory = federation.getClusterFile().path().getParent();
       client.sendQuery(SEARCH).requireSuccess();
-      federation.stopNode("mediator-0");
-      Path auditDirectory = directory.resolve("mediator-0/data/audit");
+      federation.stopNode("mediator-1");
+      Path auditDirectory = directory.resolve("mediator-1/data/audit");
       String records = Files.readString(auditDirectory.resolve("audit.jsonl"));
       // The next record then rotates the file.
       Files.setLastModifiedTime(auditDirectory.resolve("audit.jsonl"), FileTime.fromMillis(0));
-      federation.restartNode("mediator-0");
+      federation.restartNode("mediator-1");
+      Polling.waitUntil("the mediator is healthy", () -> client.sendGet("/health").status() == 200);
       client.sendQuery(SEARCH).requireSuccess();
       Polling.waitUntil(
           "only the open file is left", () -> MoreFiles.listFiles(auditDirectory).size() == 1);

@@ -2,15 +2,20 @@ package io.docfed.cli.sql;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.io.FileBackedOutputStream;
 import io.docfed.mediator.load.CsvDialect;
+import io.docfed.model.json.JsonNulls;
 import java.io.FilterWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Prints RFC 4180 CSV. Text is always quoted, NULL is an empty cell without quotes, and a
@@ -24,6 +29,14 @@ final class CsvPrinter implements RowPrinter {
   private final String delimiter;
   private final boolean protectsText;
   private final List<String> columns = new ArrayList<>();
+  private Set<String> jsonColumns = Set.of();
+
+  /**
+   * For each JSON column that is null in the current row, the text up to the next such column. Only
+   * the row's end tells which null it is.
+   */
+  private final Map<String, FileBackedOutputStream> deferredTexts = new LinkedHashMap<>();
+
   private boolean hasHeader;
   private long truncationCount;
 
@@ -32,6 +45,11 @@ final class CsvPrinter implements RowPrinter {
     this.output = output;
     this.delimiter = delimiter;
     this.protectsText = protectsText;
+  }
+
+  @Override
+  public void setJsonColumns(Set<String> names) {
+    jsonColumns = names;
   }
 
   @Override
@@ -73,7 +91,25 @@ final class CsvPrinter implements RowPrinter {
   }
 
   /** Every row has its keys in one order, but a document in a partial answer may lack _version. */
-  private void writeRow(JsonParser row, Writer target) throws IOException {
+  private void writeRow(JsonParser row, Writer rowOutput) throws IOException {
+    try {
+      List<String> nullNames = writeCells(row, rowOutput);
+      for (Map.Entry<String, FileBackedOutputStream> entry : deferredTexts.entrySet()) {
+        rowOutput.write(nullNames.contains(entry.getKey()) ? JsonNulls.VALUE : "");
+        entry.getValue().asByteSource().asCharSource(StandardCharsets.UTF_8).copyTo(rowOutput);
+      }
+    } finally {
+      for (FileBackedOutputStream text : deferredTexts.values()) {
+        text.reset();
+      }
+      deferredTexts.clear();
+    }
+  }
+
+  /** Returns the columns whose value is JSON's null. */
+  private List<String> writeCells(JsonParser row, Writer rowOutput) throws IOException {
+    Writer target = rowOutput;
+    List<String> nullNames = List.of();
     int columnIndex = 0;
     while (row.nextToken() == JsonToken.FIELD_NAME) {
       String name = row.currentName();
@@ -85,6 +121,8 @@ final class CsvPrinter implements RowPrinter {
       if (distance < 0) {
         if (name.equals("_truncated")) {
           truncationCount++;
+        } else if (name.equals(JsonNulls.KEY)) {
+          nullNames = JsonNulls.readNames(row);
         }
         row.skipChildren();
         continue;
@@ -92,16 +130,31 @@ final class CsvPrinter implements RowPrinter {
       target.write(delimiter.repeat(distance));
       columnIndex += distance;
       if (value == JsonToken.VALUE_STRING) {
-        writeText(row.getText(), target);
+        writeText(
+            jsonColumns.contains(name) ? TextNode.valueOf(row.getText()).toString() : row.getText(),
+            target);
       } else if (value.isStructStart()) {
         target.write('"');
         JsonLinesPrinter.copyStructure(row, new QuoteDoublingWriter(target));
         target.write('"');
       } else if (value != JsonToken.VALUE_NULL) {
         target.write(row.getText());
+      } else if (jsonColumns.contains(name)) {
+        flushIfDeferred(target);
+        FileBackedOutputStream text = new FileBackedOutputStream(MAX_BUFFERED_BYTES);
+        deferredTexts.put(name, text);
+        target = new OutputStreamWriter(text, StandardCharsets.UTF_8);
       }
     }
     target.write(delimiter.repeat(columns.size() - 1 - columnIndex) + "\r\n");
+    flushIfDeferred(target);
+    return nullNames;
+  }
+
+  private void flushIfDeferred(Writer target) throws IOException {
+    if (!deferredTexts.isEmpty()) {
+      target.flush();
+    }
   }
 
   private void writeText(String text, Writer target) throws IOException {

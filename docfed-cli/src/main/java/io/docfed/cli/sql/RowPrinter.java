@@ -1,6 +1,7 @@
 package io.docfed.cli.sql;
 
 import com.fasterxml.jackson.core.JsonParser;
+import io.docfed.model.json.JsonNulls;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -8,7 +9,10 @@ import java.util.Set;
 /** Prints rows as they arrive, in memory that is bounded whatever their number and size. */
 interface RowPrinter {
   /** The keys that only some rows have, which are notes on a row and not columns. */
-  Set<String> ANNOTATIONS = Set.of("_truncated", "_missing");
+  Set<String> ANNOTATIONS = Set.of("_truncated", "_missing", JsonNulls.KEY);
+
+  /** Names the columns of the type JSON, before the first row. */
+  default void setJsonColumns(Set<String> names) {}
 
   /** Consumes the object that the parser is at the start of. */
   void printRow(JsonParser row) throws IOException;

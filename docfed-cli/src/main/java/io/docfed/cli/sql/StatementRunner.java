@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
+import io.docfed.model.schema.DataType;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -130,6 +131,13 @@ final class StatementRunner {
           summary.set(name, body.readValueAsTree());
           continue;
         }
+        printer.setJsonColumns(
+            summary
+                .path("columns")
+                .valueStream()
+                .filter(column -> column.path("type").asText().equals(DataType.JSON.toString()))
+                .map(column -> column.path("name").asText())
+                .collect(Collectors.toSet()));
         while (body.nextToken() == JsonToken.START_OBJECT) {
           printer.printRow(body);
           if (++rowCount % ROWS_PER_OUTPUT_CHECK == 0) {

@@ -1,9 +1,5 @@
 package io.docfed.commitlog.state;
 
-import io.docfed.commitlog.capture.CommittedAttempt;
-import io.docfed.model.io.ByteReader;
-import io.docfed.model.catalog.Shard;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -11,7 +7,10 @@ import com.google.common.collect.Lists;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.commitlog.protocol.CommitRecord;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.io.ByteReader;
 import io.docfed.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,8 +47,10 @@ public final class ArchiveExport {
       keys.addAll(store.scanKeys(prefix, Table.appendNumber(prefix, -1), false, Integer.MAX_VALUE));
     } else if (record.body() instanceof CommitRecord.DocumentChanges changes) {
       addPartKeys(changes, keys);
-if (changes instanceof CommitRecord.Transaction) { addAttemptKeys(record, keys); }
-}
+      if (changes instanceof CommitRecord.Transaction) {
+        addAttemptKeys(record, keys);
+      }
+    }
     return Iterables.concat(
         List.of(new ArchiveItem.Committed(record, sourceName)),
         Lists.transform(
@@ -59,14 +60,21 @@ if (changes instanceof CommitRecord.Transaction) { addAttemptKeys(record, keys);
                     new KeyValueStore.Entry(key, requireNonNull(store.get(key))))));
   }
 
-  /** Capture commits a prepared transaction only if the log knows that its attempt has committed. */
+  /**
+   * Capture commits a prepared transaction only if the log knows that its attempt has committed.
+   */
   private void addAttemptKeys(CommitRecord record, List<byte[]> keys) {
-    for (String sourceName : record.body().getShardNames().stream().map(Shard::parseSourceName).distinct().toList()) {
-      byte[] key = Table.appendNumber(Table.ATTEMPTS.createKey(sourceName), record.position().number());
+    for (String sourceName :
+        record.body().getShardNames().stream().map(Shard::parseSourceName).distinct().toList()) {
+      byte[] key =
+          Table.appendNumber(Table.ATTEMPTS.createKey(sourceName), record.position().number());
       byte[] attempt = archive.getState().captures.containsKey(sourceName) ? store.get(key) : null;
       if (attempt != null) {
         keys.add(key);
-        keys.add(Table.AMENDMENTS.createKey(AmendmentBatch.formatAttemptKey(CommittedAttempt.read(new ByteReader(attempt)).attemptId())));
+        keys.add(
+            Table.AMENDMENTS.createKey(
+                AmendmentBatch.formatAttemptKey(
+                    CommittedAttempt.read(new ByteReader(attempt)).attemptId())));
       }
     }
   }

@@ -62,7 +62,9 @@ record CommitGaps(ImmutableSortedMap<Long, Long> nextByPrevious) {
 
   /** Gives the next commit the number that another copy of the log has given it. */
   CommitGaps continueAt(long headNumber, long nextNumber) {
-    return nextNumber <= headNumber || getNextNumber(headNumber) == nextNumber ? this : withGap(headNumber, nextNumber);
+    return nextNumber <= headNumber || getNextNumber(headNumber) == nextNumber
+        ? this
+        : withGap(headNumber, nextNumber);
   }
 
   private static long selectNumber(long minNumber, long logId) {

@@ -6,6 +6,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.json.JsonNulls;
 import io.docfed.model.json.JsonSink;
 import io.docfed.model.json.JsonValues;
 import io.docfed.model.json.RowTranscoder;
@@ -75,6 +76,7 @@ final class DocumentJsonWriter {
     writeKey(output, '{', identityKey);
     JsonValues.writeStoredValue(output, identityType, id.getStoredValue(), numbersAsStrings);
     Object version = null;
+    List<String> nullNames = null;
     for (FetchPlan.Part part : parts.plan().parts()) {
       if (!part.getFragment().isHeader()) {
         writeKey(output, ',', fragmentKeys[part.getFragment().index()]);
@@ -96,12 +98,18 @@ final class DocumentJsonWriter {
       if (part.fields().getFirst().equals(Schema.VERSION_FIELD)) {
         version = RowCodec.readValue(input, Schema.VERSION_FIELD);
       }
-      part.transcoder().transcode(input, output, numbersAsStrings);
+      List<String> partNullNames = part.transcoder().transcode(input, output, numbersAsStrings);
+      if (partNullNames != null) {
+        for (String name : partNullNames) {
+          nullNames = JsonNulls.addName(nullNames, name);
+        }
+      }
     }
     if (version != null && parts.isComplete()) {
       writeKey(output, ',', getKey(Schema.VERSION_FIELD));
       JsonValues.writeStoredValue(output, DataType.BIGINT, version, numbersAsStrings);
     }
+    JsonNulls.writeMember(output, nullNames);
     writeTruncated(parts, output, numbersAsStrings);
     if (!parts.isComplete()) {
       writeMissing(parts, output);
@@ -168,7 +176,7 @@ final class DocumentJsonWriter {
     if (!isFirst) {
       output.writeByte(',');
     }
-    transcoder.transcode(input, output, numbersAsStrings);
+    JsonNulls.writeMember(output, transcoder.transcode(input, output, numbersAsStrings));
     output.writeByte('}');
     sink.flushIfFull();
   }

@@ -57,7 +57,9 @@ record CsvValues(
           case VARCHAR, JSON -> parseText(field.name(), cell);
           case BOOLEAN -> cell;
           case INTEGER, BIGINT, DECIMAL -> normalizeNumber(field.name(), type, cell);
-          case DOUBLE -> normalizeDouble(field.name(), cell.strip());
+          case DOUBLE ->
+              normalizeDouble(
+                  field.name(), cell.equals("'-Infinity") ? cell.substring(1) : cell.strip());
           case DATE -> dates.normalizeDate(field.name(), cell.strip());
           case TIMESTAMP -> normalizeTimestamp(field.name(), cell.strip());
           default -> throw type.createNotStoredError();

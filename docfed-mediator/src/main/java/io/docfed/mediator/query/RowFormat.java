@@ -9,6 +9,7 @@ import io.docfed.model.expression.Interval;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.expression.UnknownValue;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.json.JsonNulls;
 import io.docfed.model.json.JsonSink;
 import io.docfed.model.json.JsonValues;
 import io.docfed.model.schema.DataType;
@@ -32,6 +33,7 @@ final class RowFormat {
   private final Fragment header;
   private final List<OutputColumn> columns;
   private final boolean wholeDocuments;
+  private final List<String> keyNames;
   private final byte[][] keys;
   private final int[] tupleIndexes;
 
@@ -41,8 +43,7 @@ final class RowFormat {
     wholeDocuments = plan.wholeDocuments();
     keys = new byte[columns.size()][];
     tupleIndexes = new int[columns.size()];
-    List<String> keyNames =
-        ResultColumn.toJsonKeys(columns.stream().map(OutputColumn::name).toList());
+    keyNames = ResultColumn.toJsonKeys(columns.stream().map(OutputColumn::name).toList());
     int tupleIndex = plan.sortKeys().size();
     for (int i = 0; i < keys.length; i++) {
       keys[i] = JsonValues.encodeKey(keyNames.get(i));
@@ -77,6 +78,7 @@ final class RowFormat {
     ByteWriter output = sink.getBuffer();
     ByteWriter truncated = null;
     ByteWriter missing = null;
+    List<String> nullNames = null;
     for (int i = 0; i < keys.length; i++) {
       output.writeByte(i == 0 ? '{' : ',');
       output.writeBytes(keys[i]);
@@ -95,11 +97,16 @@ final class RowFormat {
             writeScalar(truncated, itemCount, numbersAsStrings);
           }
         }
+        case JsonbValue value when value.toString().equals(JsonNulls.VALUE) -> {
+          JsonValues.writeNull(output);
+          nullNames = JsonNulls.addName(nullNames, keyNames.get(i));
+        }
         case null -> JsonValues.writeNull(output);
         case Object value -> writeScalar(output, value, numbersAsStrings);
       }
       sink.flushIfFull();
     }
+    JsonNulls.writeMember(output, nullNames);
     writeEntries(output, TRUNCATED_KEY, truncated);
     writeEntries(output, MISSING_KEY, missing);
     output.writeByte('}');

@@ -92,6 +92,7 @@ public final class DocumentParser {
       throws IOException {
     checkToken(parser, JsonToken.START_OBJECT, "a document");
     DocumentId id = null;
+    List<String> nullNames = List.of();
     @Nullable Object[] header = new Object[schema.getHeader().rowWidth()];
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
@@ -100,6 +101,8 @@ public final class DocumentParser {
         header[field.index()] = readFieldValue(name, field, parser);
       } else if (name.equals(schema.identityName())) {
         id = readId(parser);
+      } else if (name.equals(JsonNulls.KEY)) {
+        nullNames = JsonNulls.readNames(parser);
       } else {
         Fragment collection = schema.findCollection(name);
         if (collection == null) {
@@ -108,6 +111,7 @@ public final class DocumentParser {
         readItems(parser, collection, itemConsumer);
       }
     }
+    setJsonNulls(schema.getHeader(), nullNames, header);
     header[Schema.VERSION_FIELD.index()] = null;
     return new Header(id, new Row(header));
   }
@@ -162,17 +166,38 @@ public final class DocumentParser {
       try {
         checkToken(parser, JsonToken.START_OBJECT, "an item");
         @Nullable Object[] values = new Object[collection.rowWidth()];
+        List<String> nullNames = List.of();
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+          if (name.equals(JsonNulls.KEY)) {
+            parser.nextToken();
+            nullNames = JsonNulls.readNames(parser);
+            continue;
+          }
           Field field = getDeclaredField(collection, name);
           parser.nextToken();
           values[field.index()] = readFieldValue(name, field, parser);
         }
+        setJsonNulls(collection, nullNames, values);
         item = new Row(values);
         DocumentValidator.checkRequiredFields(collection, item);
       } catch (DocfedException e) {
         throw createError(collection + "[" + index + "]: " + e.getMessage());
       }
       itemConsumer.accept(collection, item);
+    }
+  }
+
+  private void setJsonNulls(Fragment fragment, List<String> names, @Nullable Object[] values) {
+    for (String name : names) {
+      Field field = getDeclaredField(fragment, name);
+      Object value = values[field.index()];
+      if (!field.type().equals(DataType.JSON)
+          || (value != null && !value.equals(JsonNulls.VALUE))) {
+        throw createError(
+            "%s names %s, which must then be a JSON field whose value is null"
+                .formatted(JsonNulls.KEY, name));
+      }
+      values[field.index()] = JsonNulls.VALUE;
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes stored values as JSON, directly into a byte buffer. */
 public final class JsonValues {
   private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
-  private static final byte[] TRUE = "true".getBytes(StandardCharsets.UTF_8);
+  static final byte[] TRUE = "true".getBytes(StandardCharsets.UTF_8);
   private static final byte[] FALSE = "false".getBytes(StandardCharsets.UTF_8);
 
   /**

@@ -3,6 +3,7 @@ package io.docfed.model.json;
 import static io.docfed.model.json.DigitWords.WORDS;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.DataType;
@@ -37,6 +38,7 @@ public final class RowTranscoder {
 
   /** A field, and the separator and key before its value, padded to whole words. */
   record Member(
+      String name,
       DataType type,
       boolean isText,
       boolean isExactNumeric,
@@ -64,6 +66,7 @@ public final class RowTranscoder {
       DataType type = field.type();
       members[i] =
           new Member(
+              field.name(),
               type,
               type.isText(),
               type.isExactNumeric(),
@@ -80,8 +83,13 @@ public final class RowTranscoder {
     maxCompiledBytes = maxFixedBytes + members.length * CompiledRow.MAX_TEXT_BYTES;
   }
 
-  /** Consumes one row and writes its members, without a closing brace. */
-  public void transcode(ByteReader input, ByteWriter output, boolean numbersAsStrings) {
+  /**
+   * Consumes one row and writes its members, without a closing brace. Returns the names for {@link
+   * JsonNulls#writeMember}.
+   */
+  @CanIgnoreReturnValue
+  public @Nullable List<String> transcode(
+      ByteReader input, ByteWriter output, boolean numbersAsStrings) {
     CompiledRow row = compiled;
     if (row == null) {
       countRow();
@@ -93,10 +101,10 @@ public final class RowTranscoder {
       if (ends != CompiledRow.DECLINED) {
         input.skip((int) (ends >>> Integer.SIZE) - offset);
         output.setSize((int) ends);
-        return;
+        return null;
       }
     }
-    interpretRow(input, output, numbersAsStrings);
+    return interpretRow(input, output, numbersAsStrings);
   }
 
   private void countRow() {
@@ -111,9 +119,11 @@ public final class RowTranscoder {
     compiled = RowCompiler.tryCompile(List.of(members));
   }
 
-  private void interpretRow(ByteReader input, ByteWriter output, boolean numbersAsStrings) {
+  private @Nullable List<String> interpretRow(
+      ByteReader input, ByteWriter output, boolean numbersAsStrings) {
     byte[] target = output.reserve(maxFixedBytes);
     int position = output.size();
+    List<String> nullNames = null;
     for (Member member : members) {
       position = copyPrefix(member, target, position);
       if (member.isText()) {
@@ -132,8 +142,11 @@ public final class RowTranscoder {
       } else if (!member.isExactNumeric() && member.type().isStructured()) {
         int length = input.readVarInt() - 1;
         output.setSize(position);
-        JsonValues.writeStoredValue(
-            output, member.type(), length < 0 ? null : input.readUtf8(length), numbersAsStrings);
+        String text = length < 0 ? null : input.readUtf8(length);
+        JsonValues.writeStoredValue(output, member.type(), text, numbersAsStrings);
+        if (JsonNulls.VALUE.equals(text)) {
+          nullNames = JsonNulls.addName(nullNames, member.name());
+        }
         target = output.reserve(maxFixedBytes);
         position = output.size();
       } else if (member.nullable() && !input.readBoolean()) {
@@ -147,6 +160,7 @@ public final class RowTranscoder {
       }
     }
     output.setSize(position);
+    return nullNames;
   }
 
   private static int copyPrefix(Member member, byte[] target, int start) {

@@ -113,7 +113,8 @@ public final class QueryEndpoints {
       // The buffer is taken after the search, so that few are in use and they stay in the caches.
       boolean hasRow = result.next();
       ByteWriter output = exchange.getBuffer();
-      output.writeBytes(ROWS_START);
+      output.writeBytes(
+          describesColumns ? encodeStartWithColumns(result.getColumns()) : ROWS_START);
       long rowCount = 0;
       for (; hasRow; hasRow = result.next()) {
         if (rowCount++ > 0) {
@@ -124,7 +125,7 @@ public final class QueryEndpoints {
       }
       QuerySummary summary = result.getSummary();
       exchange.request().recordResult(rowCount, summary.snapshot());
-      writeSummary(exchange, summary, describesColumns ? result.getColumns() : null);
+      writeSummary(exchange, summary);
     }
   }
 
@@ -256,16 +257,13 @@ public final class QueryEndpoints {
   }
 
   /** Ends the array of rows, and the body. */
-  private static void writeSummary(
-      Exchange exchange, QuerySummary summary, @Nullable List<ResultColumn> columns) {
+  private static void writeSummary(Exchange exchange, QuerySummary summary) {
     exchange.getBuffer().writeByte(']');
     // These members continue the object that holds the rows.
     MemberWriter trailer = new MemberWriter(exchange.getBuffer(), ',');
     writeOutcome(trailer, exchange, summary);
     trailer.addString("next_cursor", summary.nextCursor());
-    if (columns != null) {
-      trailer.addValue("columns", describeColumns(columns));
-    }
+
     if (summary.plan() != null) {
       trailer.addValue("plan", summary.plan());
     }
@@ -303,7 +301,8 @@ public final class QueryEndpoints {
     }
   }
 
-  private static ArrayNode describeColumns(List<ResultColumn> columns) {
+  /** The columns precede the rows, because a streaming client needs their types first. */
+  private static byte[] encodeStartWithColumns(List<ResultColumn> columns) {
     ArrayNode output = Json.MAPPER.createArrayNode();
     List<String> keys = ResultColumn.toJsonKeys(columns.stream().map(ResultColumn::name).toList());
     for (int i = 0; i < keys.size(); i++) {
@@ -313,7 +312,7 @@ public final class QueryEndpoints {
           .put("name", keys.get(i))
           .put("type", type == null ? null : type.toString());
     }
-    return output;
+    return ("{\"columns\":" + output + ",\"rows\":[").getBytes(UTF_8);
   }
 
   private void getDocument(Exchange exchange) {

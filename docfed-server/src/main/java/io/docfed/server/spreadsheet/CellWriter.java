@@ -58,7 +58,8 @@ final class CellWriter {
       writeNumber(row, column, value.decimalValue());
       return;
     }
-    String text = value.isContainerNode() ? value.toString() : value.asText();
+    String text =
+        value.isContainerNode() || type.equals(DataType.JSON) ? value.toString() : value.asText();
     boolean isWritten =
         switch (type.kind()) {
           case DATE -> tryWriteDate(row, column, text);

@@ -8,6 +8,7 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.json.JsonNulls;
 import io.docfed.model.json.JsonSink;
 import io.docfed.model.schema.DataType;
 import io.docfed.server.json.Json;
@@ -113,7 +114,7 @@ public final class ResultWorkbook {
       JsonNode value = row.path(key);
       DataType type = columns.get(i).type();
       boolean isUnknown = row.path("_missing").has(key);
-      if (!isUnknown && !row.hasNonNull(key)) {
+      if (!isUnknown && !row.hasNonNull(key) && !row.path(JsonNulls.KEY).has(key)) {
         continue;
       }
       if (isUnknown) {

@@ -8,6 +8,7 @@ type Row = Record<string, Value>;
 type ResultRow = Record<string, any> & {
   _version?: string;
   _truncated?: Record<string, string>;
+  _json_nulls?: Record<string, true>;
   _missing?: Record<string, string[]>;
 };
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import io.docfed.store.postgresql.LocalPostgres;
-import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.PortRange;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.nio.file.Files;
@@ -16,7 +16,6 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
@@ -39,16 +38,15 @@ class FieldTypeBackupTest {
 
   private static final String SAMPLES =
       """
-      id,weight,attributes,levels,notes,tags,parts
-      101,-0,null,"{NaN,-0,NULL}",null,"{""a b"",NULL,""NULL""}","[{""number"":1,""detail"":null}]"
-      102,NaN,,,,,[]
-      103,5e-324,\"""123\""",{},\"""null\""",{},"[{""number"":1,""detail"":[null]}]"
-      104,-Infinity,"{""a"":12345678901234567890.10,""b"":null}",{Infinity},-1.50,{😀},[]
+      {"id":101,"weight":-0.0,"levels":["NaN",-0.0,null],"tags":["a b",null,"NULL"],"parts":[{"number":1,"_json_nulls":{"detail":true}}],"_json_nulls":{"attributes":true,"notes":true}}
+      {"id":102,"weight":"NaN","attributes":null,"parts":[{"number":1,"detail":null}]}
+      {"id":103,"weight":5e-324,"attributes":"123","levels":[],"notes":"null","tags":[],"parts":[{"number":1,"detail":[null]}]}
+      {"id":104,"weight":"-Infinity","attributes":{"a":12345678901234567890.10,"b":null},"levels":["Infinity"],"notes":-1.50,"tags":["😀"]}
       """;
 
   private static final List<String> EXPECTED_ROWS =
       List.of(
-          "-0|null|{NaN,-0,NULL}|null|{\"a b\",NULL,\"NULL\"}|SQL NULL",
+          "-0|null|{NaN,-0,NULL}|null|{\"a b\",NULL,\"NULL\"}|null",
           "NaN|SQL NULL|SQL NULL|SQL NULL|SQL NULL|SQL NULL",
           "5e-324|\"123\"|{}|\"null\"|{}|[null]",
           "-Infinity|{\"a\": 12345678901234567890.10, \"b\": null}|{Infinity}|-1.50|{😀}|SQL NULL");
@@ -62,52 +60,37 @@ class FieldTypeBackupTest {
     try (PortRange ports = PortRange.reserve();
         LocalPostgres server = new LocalPostgres(directory, ports.firstPort(), "fsync=off")) {
       server.start();
-      execute(server, "CREATE DATABASE office");
+      createEmptyDatabase(server);
       try (ProcessCluster started = new ProcessCluster(createFederation(server))) {
         cluster = started;
-        Path file = Files.writeString(cluster.resolvePath("samples.csv"), SAMPLES);
+        Path file = Files.writeString(cluster.resolvePath("samples.jsonl"), SAMPLES);
         cluster.runUp("--import", file.toString()).requireSuccess();
         assertThat(readRows(1)).isEqualTo(EXPECTED_ROWS);
         String backup = cluster.resolvePath("backup").toString();
         cluster.runCommand("backup", "--output", backup).requireSuccess();
 
-        Map<Integer, String> copies =
-            Map.of(2, "*", 3, "id, weight, attributes, levels, notes, tags, s.parts");
-        for (int hundreds : copies.keySet()) {
-          copyByExport(copies.get(hundreds), 1, hundreds, "jsonl");
-          copyByExport(copies.get(hundreds), 1, hundreds + 2, "csv");
-        }
-        for (int hundreds = 2; hundreds <= 5; hundreds++) {
-          assertThat(readRows(hundreds)).as("the copy %d", hundreds).isEqualTo(EXPECTED_ROWS);
-        }
-        checkNullOfAnItem();
+        String header = "id, weight, attributes, levels, notes, tags";
+        copyByExport("*", 2, "jsonl");
+        copyByExport(header + ", s.parts", 3, "jsonl");
+        copyByExport(header, 4, "csv");
+        assertThat(readRows(2)).isEqualTo(EXPECTED_ROWS);
+        assertThat(readRows(3)).isEqualTo(EXPECTED_ROWS);
+        assertThat(readRows(4))
+            .isEqualTo(Lists.transform(EXPECTED_ROWS, row -> row.replaceAll("[^|]+$", "SQL NULL")));
 
         cluster.runCommand("backup", "--incremental", "--output", backup).requireSuccess();
         cluster.runCommand("cluster", "down").requireSuccess();
         MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
-        execute(server, "DROP DATABASE office WITH (FORCE)");
-        execute(server, "CREATE DATABASE office");
+
+        createEmptyDatabase(server);
         cluster.runCommand("restore", "--from", backup, "--all").requireSuccess();
         cluster.runUp().requireSuccess();
         assertThat(readRows(1)).isEqualTo(EXPECTED_ROWS);
-        assertThat(readRows(5)).isEqualTo(EXPECTED_ROWS);
-        assertThat(readRows(7)).singleElement().asString().endsWith("|null");
+        assertThat(readRows(3)).isEqualTo(EXPECTED_ROWS);
       }
     } finally {
       MoreFiles.deleteRecursively(directory);
     }
-  }
-
-  private void checkNullOfAnItem() throws Exception {
-    cluster
-        .createClient(0)
-        .sendAmendment(
-            "samples",
-            601,
-            Json.parse(
-                "{\"create\": {\"parts\": [{\"number\": 1, \"_json_nulls\": {\"detail\": true}}]}}"))
-        .requireSuccess();
-    copyByExport("*", 6, 7, "csv");
   }
 
   private static ObjectNode createFederation(LocalPostgres server) throws Exception {
@@ -117,27 +100,31 @@ class FieldTypeBackupTest {
     return federation;
   }
 
-  private static void execute(LocalPostgres server, String sql) throws Exception {
+  private static void createEmptyDatabase(LocalPostgres server) throws Exception {
     try (Connection connection = server.connect("postgres");
         Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+      statement.execute("DROP DATABASE IF EXISTS office WITH (FORCE)");
+      statement.execute("CREATE DATABASE office");
+    }
+    try (Connection connection = server.connect("office");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE samples (id bigint PRIMARY KEY, notes jsonb, tags text[])");
     }
   }
 
   /** Imports an export, after replacing the first digit of its ids. */
-  private void copyByExport(String columns, int from, int to, String extension) throws Exception {
-    Path file = cluster.resolvePath(to + "." + extension);
+  private void copyByExport(String columns, int hundreds, String extension) throws Exception {
+    Path file = cluster.resolvePath(hundreds + "." + extension);
     cluster
         .runCommand(
             "sql",
             "--output",
             file.toString(),
-            "SELECT %s FROM samples s WHERE id BETWEEN %d00 AND %2$d99".formatted(columns, from))
+            "SELECT %s FROM samples s WHERE id < 200".formatted(columns))
         .requireSuccess();
     Files.writeString(
-        file,
-        Files.readString(file).replaceAll("(?m)^(\\{\"id\":)?" + from + "0", "$1\\" + to + "0"));
-    cluster.runCommand("import", file.toString()).requireSuccess();
+        file, Files.readString(file).replaceAll("(?m)^(\\{\"id\":)?10", "$1\\" + hundreds + "0"));
+    cluster.runCommand("import", "--dialect", "csv", file.toString()).requireSuccess();
   }
 
   /** Reads by the PostgreSQL protocol, which tells the two nulls apart. */

@@ -1,6 +1,7 @@
 // Saves all pages of a result as one XLSX, CSV or JSON file.
 import { callApi, readAllPages } from "../api.js";
 import { createElement } from "../dom.js";
+import { isStructuredType } from "../schema.js";
 import { getItemCount } from "./result-table.js";
 
 const ROW_PAGE_SIZE = 10_000;
@@ -9,6 +10,7 @@ const PAGE_TIMEOUT_MILLIS = 600_000;
 const URL_LIFETIME_MILLIS = 60_000;
 
 const MAX_NAMED_SOURCES = 5;
+const ROWS_START = '"rows":[';
 
 /** @param {string} text */
 function formatCsvText(text) {
@@ -28,20 +30,25 @@ function formatPartialSuffix(unreachableSources) {
 function formatCsvCell(row, { name, type }) {
   if (row._missing?.[name]) {
     return "#N/A";
+  } else if (row._json_nulls?.[name]) {
+    return "null";
   } else if (row[name] === null || row[name] === undefined) {
     return "";
+  } else if (type !== null && isStructuredType(type)) {
+    return formatCsvText(JSON.stringify(row[name]));
   }
   return type === null ? getItemCount(row, name) : type === "VARCHAR" ? formatCsvText(row[name]) : row[name];
 }
 
 /**
  * Keeps the rows' JSON as the mediator wrote it, because parsing rounds large ids and drops trailing zeros.
- * The body starts with `rows`, and `snapshot` follows it. No string can hold that unescaped quote.
+ * `snapshot` follows `rows` in the body. No string can hold that unescaped quote.
  * @param {Response} response
  */
 async function readKeepingRowsText(response) {
   const text = await response.text();
-  return { ...JSON.parse(text), rowsText: text.slice('{"rows":['.length, text.lastIndexOf('],"snapshot":')) };
+  const start = text.indexOf(ROWS_START) + ROWS_START.length;
+  return { ...JSON.parse(text), rowsText: text.slice(start, text.lastIndexOf('],"snapshot":')) };
 }
 
 /** @param {ResultColumn[]} columns */
