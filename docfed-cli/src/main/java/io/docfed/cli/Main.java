@@ -41,6 +41,8 @@ import picocli.CommandLine.Command;
       SqlCommand.class,
       AmendCommand.class,
       DocumentHistoryCommand.class,
+      ChangesCommand.class,
+      AlertsCommand.class,
       ImportCommand.class,
       GenerateCommand.class,
       UserCommand.class,

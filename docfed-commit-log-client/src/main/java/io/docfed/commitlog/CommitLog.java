@@ -125,6 +125,10 @@ public interface CommitLog extends AutoCloseable {
 
   LogExpiry getExpiry();
 
+  LogIndex getIndex();
+
+  RecordStore getRecords();
+
   /**
    * Commits a version of the cluster definition, which is also a {@linkplain #commitFence fence}.
    * Returns Conflict unless the previous version is the current one and the precondition is met.

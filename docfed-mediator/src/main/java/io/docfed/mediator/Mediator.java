@@ -3,16 +3,24 @@ package io.docfed.mediator;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.admission.AdmissionController;
+import io.docfed.mediator.alert.CommitMatcher;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
 import io.docfed.mediator.amendment.AmendmentService;
+import io.docfed.mediator.amendment.ChangeFormat;
+import io.docfed.mediator.amendment.ChangeWriter;
+import io.docfed.mediator.amendment.EarlierFederations;
 import io.docfed.mediator.amendment.VersionOverlay;
 import io.docfed.mediator.cache.RingStore;
+import io.docfed.mediator.feed.FeedContext;
 import io.docfed.mediator.live.LiveSources;
 import io.docfed.mediator.load.Importer;
 import io.docfed.mediator.query.EarlyReadPolicy;
+import io.docfed.mediator.query.FilterCompiler;
 import io.docfed.mediator.query.QueryEngine;
 import io.docfed.mediator.query.QueryService;
+import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.search.FederatedReaderFactory;
 import io.docfed.mediator.search.ViewAccess;
 import io.docfed.model.Deadline;
@@ -38,6 +46,8 @@ public final class Mediator implements AutoCloseable {
   private final LiveSources liveSources;
   private final QueryService engine;
 
+  private final FeedContext feed;
+  private final FilterCompiler filters;
   private final AmendmentCoordinator amendments;
 
   /** The two sides of the connection to the sources, and the views that answer instead of them. */
@@ -88,6 +98,10 @@ public final class Mediator implements AutoCloseable {
             settings.cursorKey(),
             temporaryDirectory);
 
+    feed =
+        new FeedContext(
+            federation, commitLog, readers, liveSources, new EarlierFederations(commitLog));
+    filters = new FilterCompiler(federation.getSchema(), readers, temporaryDirectory);
     amendments =
         new AmendmentCoordinator(
             federation,
@@ -116,6 +130,21 @@ public final class Mediator implements AutoCloseable {
 
   public AmendmentService getAmendments() {
     return amendments;
+  }
+
+  public FeedContext getFeedContext() {
+    return feed;
+  }
+
+  /** See {@link AmendmentCoordinator#createChangeWriter}. */
+  public ChangeWriter createChangeWriter(
+      Principal principal, ChangeFormat format, QueryContext limits) {
+    return amendments.createChangeWriter(principal, format, limits);
+  }
+
+  /** Returns a matcher without searches. */
+  public CommitMatcher createMatcher() {
+    return new CommitMatcher(feed, filters);
   }
 
   /** See {@link AmendmentCoordinator#createDryRun}. */

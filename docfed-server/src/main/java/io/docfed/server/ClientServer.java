@@ -11,8 +11,10 @@ import io.docfed.model.schema.Schema;
 import io.docfed.objectstorage.StorageSettings;
 import io.docfed.rpc.ReloadingTlsContext;
 import io.docfed.server.api.AccountEndpoints;
+import io.docfed.server.api.AlertEndpoints;
 import io.docfed.server.api.AmendmentEndpoints;
 import io.docfed.server.api.CatalogEndpoints;
+import io.docfed.server.api.FeedEndpoints;
 import io.docfed.server.api.ImportEndpoint;
 import io.docfed.server.api.MonitoringEndpoints;
 import io.docfed.server.api.QueryEndpoints;
@@ -33,6 +35,7 @@ import io.docfed.server.request.QueryTracer;
 import io.docfed.server.request.RequestTracker;
 import io.docfed.server.request.RevocationMonitor;
 import io.docfed.server.request.ServerMetrics;
+import io.docfed.server.runtime.AlertRunner;
 import io.docfed.server.runtime.MediatorRuntime;
 import io.docfed.server.runtime.RuntimeHolder;
 import io.docfed.server.runtime.VersionedAmendments;
@@ -69,6 +72,7 @@ public final class ClientServer implements AutoCloseable {
   private final @Nullable QueryTracer tracer;
   private final RequestTracker tracker;
   private final RevocationMonitor revocations;
+  private final AlertRunner alerts;
   private final MonitoringEndpoints monitoring;
   private final List<Route> routes;
   private final int httpPort;
@@ -128,6 +132,7 @@ public final class ClientServer implements AutoCloseable {
                 settings.httpAddress().getHostString() + ":" + settings.httpAddress().getPort());
     tracker.setTracer(tracer);
     revocations = new RevocationMonitor(tracker, authenticator);
+    alerts = new AlertRunner(runtimes, commitLog, accounts);
     monitoring = new MonitoringEndpoints(commitLog, runtimes, tracker, metrics);
     runtimes.subscribe(
         runtime -> {
@@ -149,6 +154,10 @@ public final class ClientServer implements AutoCloseable {
                     .listRoutes(),
                 new CatalogEndpoints(runtimes::getCurrent).listRoutes(),
                 new ImportEndpoint(() -> runtimes.getCurrent().mediator()).listRoutes(),
+                new FeedEndpoints(runtimes).listRoutes(),
+                new AlertEndpoints(
+                        runtimes, commitLog.getRecords(), accounts, alerts.getWatcher(), tracker)
+                    .listRoutes(),
                 monitoring.listRoutes(),
                 new ViewEndpoint(runtimes::getCurrent).listRoutes(),
                 new WarmUpEndpoint(warmUp).listRoutes(),
@@ -296,6 +305,7 @@ public final class ClientServer implements AutoCloseable {
 
   private void releaseResources() {
     revocations.close();
+    alerts.close();
     listeners.close();
     if (tracer != null) {
       tracer.close();

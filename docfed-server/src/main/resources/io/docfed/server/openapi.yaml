@@ -91,6 +91,152 @@ paths:
           description: One page of the history.
           content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/documents/{type}/{id}/as-of:
+    get:
+      operationId: getPastDocument
+      summary: Get one document as it was at a snapshot or a time
+      x-role: analyst
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/NumbersAsStrings"
+        - {name: snapshot, in: query, description: "Any earlier snapshot, such as a version in the history.", schema: {type: integer, minimum: 0}}
+        - {name: time, in: query, description: Instead of a snapshot. In UTC unless it has an offset., schema: {type: string}}
+      responses:
+        "200":
+          description: The document. The header docfed-snapshot names its snapshot.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    get:
+      operationId: listChanges
+      summary: List the commits after a snapshot, oldest first
+      x-role: analyst
+      parameters:
+        - {name: after, in: query, description: "A query's `snapshot`, or the `next_after` of the previous page. Default: the newest.", schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, description: The page ends with the commit that reaches this many documents., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - $ref: "#/components/parameters/WaitMillis"
+        - $ref: "#/components/parameters/MaxChanges"
+        - $ref: "#/components/parameters/NumbersAsStrings"
+      responses:
+        "200":
+          description: One page of the feed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [commits, next_after, has_more]
+                properties:
+                  commits:
+                    type: array
+                    items:
+                      type: object
+                      required: [snapshot, time, type, resynchronize, documents]
+                      properties:
+                        snapshot: {type: integer}
+                        time: {type: string, format: date-time}
+                        type: {enum: [transaction, capture, import, baseline, definition]}
+                        resynchronize: {type: boolean, description: "Whether documents have changed that are not listed."}
+                        documents:
+                          type: array
+                          items:
+                            type: object
+                            description: A create, an update or a drop also has the fields of a history's entry.
+                            required: [id, operation]
+                            properties:
+                              id: {type: [integer, string]}
+                              operation: {enum: [create, update, drop, reload, hide]}
+                  next_after: {type: integer}
+                  has_more: {type: boolean}
+                  unversioned_sources: {type: array, items: {type: string}}
+                  fresh_as_of: {type: object, additionalProperties: {type: string, format: date-time}}
+                  stale_sources: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/saved-searches:
+    post:
+      operationId: saveSearch
+      summary: Save a search, to be alerted when documents start or stop matching it
+      x-role: analyst
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, sql]
+              additionalProperties: false
+              properties:
+                name: {type: string, minLength: 1, maxLength: 200}
+                sql: {type: string}
+                parameters: {type: array}
+                time_zone: {type: string}
+      responses:
+        "201":
+          description: The search, with the `snapshot` after which every commit is evaluated.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedSearch"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listSavedSearches
+      summary: List your saved searches
+      x-role: analyst
+      responses:
+        "200":
+          description: The searches, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [saved_searches]
+                properties:
+                  saved_searches: {type: array, items: {$ref: "#/components/schemas/SavedSearch"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/saved-searches/{id}:
+    delete:
+      operationId: deleteSavedSearch
+      summary: Delete one of your saved searches
+      x-role: analyst
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alerts:
+    get:
+      operationId: listAlerts
+      summary: List the alerts of your saved searches, oldest first
+      x-role: analyst
+      parameters:
+        - $ref: "#/components/parameters/AlertPosition"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - $ref: "#/components/parameters/WaitMillis"
+        - $ref: "#/components/parameters/NumbersAsStrings"
+      responses:
+        "200":
+          description: One page of alerts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [alerts, next_after, has_more]
+                properties:
+                  alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
+                  next_after: {type: string}
+                  has_more: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alerts/stream:
+    get:
+      operationId: streamAlerts
+      summary: Receive the alerts of your saved searches as server-sent events
+      x-role: analyst
+      parameters:
+        - $ref: "#/components/parameters/AlertPosition"
+        - {name: Last-Event-ID, in: header, description: Takes precedence over `after`., schema: {type: string}}
+        - $ref: "#/components/parameters/NumbersAsStrings"
+      responses:
+        "200":
+          description: "Each event's data is an Alert, and its id is the alert's position."
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/amendments:
     post:
       operationId: amend
@@ -421,6 +567,8 @@ components:
     Type: {name: type, in: path, required: true, description: The document type., schema: {type: string}}
     Id: {name: id, in: path, required: true, schema: {type: string}}
     MaxChanges: {name: max_changes, in: query, schema: {type: integer, minimum: 0, default: 1000}}
+    WaitMillis: {name: wait_ms, in: query, description: How long to wait if nothing follows., schema: {type: integer, minimum: 0, maximum: 20000, default: 0}}
+    AlertPosition: {name: after, in: query, description: "An alert's `position`, a page's `next_after`, or `latest`. Default: before the oldest.", schema: {type: string}}
     NumbersAsStrings: {name: numbers_as_strings, in: query, schema: {type: boolean, default: false}}
   requestBodies:
     Amendment:
@@ -461,6 +609,30 @@ components:
               version: {type: integer}
               snapshot: {type: integer}
   schemas:
+    SavedSearch:
+      type: object
+      required: [id, name, sql, parameters, time_zone, time]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        sql: {type: string}
+        parameters: {type: array}
+        time_zone: {type: string}
+        time: {type: string, format: date-time}
+        snapshot: {type: integer}
+        error: {type: [string, "null"], description: Why the search is suspended under the present schema and policy.}
+    Alert:
+      type: object
+      required: [position, key, event, search_id, id, snapshot, time, reason]
+      properties:
+        position: {type: string}
+        key: {type: string, description: Equal for two deliveries of one alert.}
+        event: {enum: [started_matching, stopped_matching, error, resynchronize]}
+        search_id: {type: [string, "null"], description: Null if the alert concerns all of your searches.}
+        id: {type: [integer, string, "null"]}
+        snapshot: {type: integer}
+        time: {type: string, format: date-time}
+        reason: {type: [string, "null"]}
     Names: {type: array, items: {type: string}}
     Status: {type: object, required: [status], properties: {status: {type: string}}}
     Error:

@@ -13,7 +13,9 @@ import io.docfed.commitlog.DefinitionPrecondition;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogExpiry;
 import io.docfed.commitlog.LogHead;
+import io.docfed.commitlog.LogIndex;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.RecordStore;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.commitlog.TransactionRequest;
 import io.docfed.commitlog.capture.CaptureLog;
@@ -47,6 +49,7 @@ final class CommitLogClient implements CommitLog {
   private final MetadataCache metadata;
   private final CommitPageReader pages;
   private final BulkChangeWriter bulkChanges;
+  private final RecordStore records;
 
   /** If tracksMetadata, each read of the head also brings {@link #getKnownMetadata} up to date. */
   CommitLogClient(HeadTracker tracker, LogConnection connection, boolean tracksMetadata) {
@@ -56,6 +59,7 @@ final class CommitLogClient implements CommitLog {
     decoder = new CommitDecoder(connection, tracker.getSchema());
     metadata = new MetadataCache(connection, tracker);
     pages = new CommitPageReader(this, connection, decoder, tracker);
+    records = new RecordStoreClient(connection);
     bulkChanges = new BulkChangeWriter(this, connection);
   }
 
@@ -180,6 +184,16 @@ final class CommitLogClient implements CommitLog {
   @Override
   public LogExpiry getExpiry() {
     return new LogExpiryClient(connection);
+  }
+
+  @Override
+  public LogIndex getIndex() {
+    return new LogIndexClient(connection, decoder, tracker);
+  }
+
+  @Override
+  public RecordStore getRecords() {
+    return records;
   }
 
   @Override

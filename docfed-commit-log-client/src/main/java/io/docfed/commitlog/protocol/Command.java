@@ -75,6 +75,11 @@ public sealed interface Command {
   /** Stores the values of {@link ChangePart.Deduplicated} parts permanently. */
   record StoreValues(List<byte[]> values) implements Command {}
 
+  /** See {@link io.docfed.commitlog.RecordStore#tryWrite}. It is accepted with its Raft index. */
+  record WriteRecords(
+      String guardKey, Optional<byte[]> expectedValue, Map<String, Optional<byte[]>> changes)
+      implements Command {}
+
   /** Returns whether this is one of many large commands that follow each other. */
   default boolean isUpload() {
     return this instanceof Upload || this instanceof UploadImport || this instanceof UploadCapture;
@@ -166,6 +171,12 @@ public sealed interface Command {
         output.writeByte(31);
         Codecs.writeList(output, values, (value, _) -> output.writeByteArray(value));
       }
+      case WriteRecords write -> {
+        output.writeByte(50);
+        output.writeString(write.guardKey());
+        writeValue(output, write.expectedValue());
+        Codecs.writeMap(output, write.changes(), Command::writeValue);
+      }
       case AssignLogId(long logId) -> {
         output.writeByte(7);
         output.writeVarLong(logId);
@@ -220,6 +231,9 @@ public sealed interface Command {
       case 16 -> new UploadCapture(CaptureChunk.read(input));
       case 30 -> new ExpireChanges(input.readVarLong(), input.readVarLong());
       case 31 -> new StoreValues(Codecs.readList(input, ByteReader::readByteArray));
+      case 50 ->
+          new WriteRecords(
+              input.readString(), readValue(input), Codecs.readMap(input, Command::readValue));
       default -> throw new IllegalArgumentException("unknown command tag " + tag);
     };
   }

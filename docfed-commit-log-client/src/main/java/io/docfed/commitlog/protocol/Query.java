@@ -17,6 +17,8 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,10 @@ public sealed interface Query<R> {
       case 40 -> new ExpiryProgress(input.readVarLong());
       case 41 -> new ExpiredVersion(DocumentId.read(input));
       case 42 -> new MissingValues(MissingValues.readHashes(input));
+      case 50 -> new Records(input.readString(), input.readString(), input.readVarInt());
+      case 51 -> new SnapshotAt(input.readVarLong());
+      case 52 ->
+          new BulkChanges(input.readBoolean() ? DocumentId.read(input) : null, input.readVarLong());
       default -> throw new IllegalArgumentException("unknown query tag " + tag);
     };
   }
@@ -374,6 +380,64 @@ public sealed interface Query<R> {
           input.readVarLong(),
           Codecs.readMap(input, ByteReader::readByteArray),
           input.readBoolean() ? input.readString() : null);
+    }
+  }
+
+  /** See {@link io.docfed.commitlog.RecordStore#readRange}. */
+  record Records(String fromKey, String toKey, int limit) implements Query<Records.RecordPage> {
+    /** The records include the writes up to the Raft entry appliedIndex. */
+    public record RecordPage(long appliedIndex, SortedMap<String, byte[]> records) {
+      public void write(ByteWriter output) {
+        output.writeVarLong(appliedIndex);
+        Codecs.writeMap(output, records, ByteWriter::writeByteArray);
+      }
+    }
+
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(50);
+      output.writeString(fromKey);
+      output.writeString(toKey);
+      output.writeVarLong(limit);
+    }
+
+    @Override
+    public RecordPage readAnswer(ByteReader input) {
+      return new RecordPage(
+          input.readVarLong(), new TreeMap<>(Codecs.readMap(input, ByteReader::readByteArray)));
+    }
+  }
+
+  /** See {@link io.docfed.commitlog.LogIndex#findSnapshotAt}. */
+  record SnapshotAt(long wallMillis) implements Query<Long> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(51);
+      output.writeVarLong(wallMillis);
+    }
+
+    @Override
+    public Long readAnswer(ByteReader input) {
+      return input.readVarLong();
+    }
+  }
+
+  /** The imports above afterNumber that may hold the id or, for a null id, the baselines. */
+  record BulkChanges(@Nullable DocumentId id, long afterNumber)
+      implements Query<List<CommitRecord>> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(52);
+      output.writeBoolean(id != null);
+      if (id != null) {
+        id.write(output);
+      }
+      output.writeVarLong(afterNumber);
+    }
+
+    @Override
+    public List<CommitRecord> readAnswer(ByteReader input) {
+      return readRecords(input);
     }
   }
 

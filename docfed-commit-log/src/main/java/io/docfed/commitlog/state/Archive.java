@@ -242,6 +242,14 @@ public final class Archive {
     return new ArchiveExport(store, this);
   }
 
+  StoredRecords getRecords() {
+    return new StoredRecords(store, state.appliedIndex);
+  }
+
+  CommitFinder getFinder() {
+    return new CommitFinder(store, this);
+  }
+
   StoredValues getValues() {
     return new StoredValues(store);
   }

@@ -128,6 +128,13 @@ public final class ArchiveAnswers {
         }
         output.writeByteArray(bytes);
       }
+      case Query.Records records -> archive.getRecords().readPage(records).write(output);
+      case Query.SnapshotAt(long wallMillis) ->
+          output.writeVarLong(archive.getFinder().findSnapshotAt(wallMillis));
+      case Query.BulkChanges changes ->
+          writeRecords(
+              Lists.transform(archive.getFinder().listBulkChanges(changes), CommitRecord::encode),
+              output);
       case Query.Metadata(String firstName) ->
           archive.readMetadataPage(firstName, MAX_METADATA_PAGE_BYTES).write(output);
     }

@@ -73,6 +73,8 @@ enum Table {
   COMMIT_TIMES('T'),
   /** The hash of a large value to its encoding. */
   VALUES('L'),
+  /** See {@link StoredRecords}. */
+  RECORDS('R'),
   /** Name to value. */
   METADATA('m'),
   /** Metadata version to the id of the conditional update that replaced it. */

@@ -84,6 +84,8 @@ final class Transition {
         values.forEach(value -> writes.add(StoredValues.createEntry(value)));
         yield new Decision.Accepted(0);
       }
+      case Command.WriteRecords request ->
+          new StoredRecords(store, state.appliedIndex).writeRecords(request, writes);
       case Command.AssignLogId(long logId) -> assignLogId(logId);
       case Command.SkipNumbers(long lostNumber) -> skipNumbers(lostNumber);
     };

@@ -390,7 +390,18 @@ public final class AmendmentCoordinator implements AmendmentService {
 
   private ChangeReport createReport(Principal principal, ChangeFormat format, QueryContext limits) {
     return new ChangeReport(
-        context, principal.name(), getGuard(principal), format, limits.createMeter());
+        context, getGuard(principal), createChangeWriter(principal, format, limits));
+  }
+
+  /** Returns a writer for one request, which shares the temporary disk space of this service. */
+  public ChangeWriter createChangeWriter(
+      Principal principal, ChangeFormat format, QueryContext limits) {
+    return new ChangeWriter(
+        context.federation(),
+        getGuard(principal).getAccess(),
+        format,
+        limits.createMeter(),
+        () -> context.diskBudget().createReservation(principal.name()));
   }
 
   private PolicyGuard getGuard(Principal principal) {

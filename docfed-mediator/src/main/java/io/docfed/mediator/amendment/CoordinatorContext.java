@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.admission.TemporaryDiskBudget;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
@@ -24,6 +25,13 @@ record CoordinatorContext(
   /** Returns a reader that prefetches nothing. */
   SourceReader createReader(DocumentId id, Snapshot snapshot) {
     return new SourceReader(this, id, snapshot, List.of());
+  }
+
+  /** Call this after reading the commits, which may then lack none above the result. */
+  long readExpiredVersion(DocumentId id) {
+    return federation.listLiveSources().isEmpty()
+        ? 0
+        : log.getExpiry().readExpiredVersion(id, Deadline.createUnlimited());
   }
 
   DocumentDraft readDraft(SourceReader reader) {

@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the federation under which a commit was made. Thread-safe; fails as the log does. */
-final class EarlierFederations {
+public final class EarlierFederations {
   private static final int MAX_CACHED_FEDERATIONS = 8;
 
   private final CommitLog log;
@@ -21,7 +21,7 @@ final class EarlierFederations {
   private final Cache<Long, Federation> federationsByVersion =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_FEDERATIONS).build();
 
-  EarlierFederations(CommitLog log) {
+  public EarlierFederations(CommitLog log) {
     this.log = log;
   }
 
@@ -30,7 +30,7 @@ final class EarlierFederations {
   }
 
   /** Returns null if no later version of the definition follows the commit. */
-  @Nullable Federation findAt(long commitNumber) {
+  public @Nullable Federation findAt(long commitNumber) {
     long activeVersion = log.getKnownHead().definitionVersion();
     long version = activeVersion;
     while (version > CommitLog.INITIAL_DEFINITION_VERSION && commitNumber < getStart(version)) {

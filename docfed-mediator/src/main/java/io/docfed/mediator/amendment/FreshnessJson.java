@@ -10,10 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes how far a history covers the transactions of the live sources' owners. */
-final class FreshnessJson {
+public final class FreshnessJson {
   private FreshnessJson() {}
 
-  static void writeFields(JsonGenerator json, List<Source> liveSources, MirrorHeads mirrors)
+  public static void writeFields(JsonGenerator json, List<Source> liveSources, MirrorHeads mirrors)
       throws IOException {
     List<String> staleNames = new ArrayList<>();
     json.writeObjectFieldStart("fresh_as_of");

@@ -47,6 +47,10 @@ final class PolicyGuard {
     return filterFields;
   }
 
+  DocumentAccess getAccess() {
+    return access;
+  }
+
   boolean hasRowFilter() {
     return policy.rowFilter() != null;
   }

@@ -115,12 +115,18 @@ final class InvalidRowCheck {
     return rowsById;
   }
 
-  /** Throws SOURCE_ERROR if the header or one of the fields is unknown for any of the ids. */
-  void checkIds(Iterable<DocumentId> ids, Set<Field> fields) {
+  /** Like {@link #findIncompleteDocuments}, with the documents whose root is invalid. */
+  Map<DocumentId, InvalidRow> findUnknownDocuments(Set<Field> fields) {
     Map<DocumentId, InvalidRow> rowsById = findIncompleteDocuments(fields);
     rootHeaders.stream()
         .filter(row -> row.key().id() != null)
         .forEach(row -> rowsById.put(requireNonNull(row.key().id()), row));
+    return rowsById;
+  }
+
+  /** Throws SOURCE_ERROR if the header or one of the fields is unknown for any of the ids. */
+  void checkIds(Iterable<DocumentId> ids, Set<Field> fields) {
+    Map<DocumentId, InvalidRow> rowsById = findUnknownDocuments(fields);
     for (DocumentId id : ids) {
       if (rowsById.containsKey(id)) {
         throw createError(rowsById.get(id));

@@ -16,17 +16,22 @@ import io.docfed.mediator.query.SnapshotProvider;
 import io.docfed.mediator.read.DocumentReaderFactory;
 import io.docfed.mediator.read.Freshness;
 import io.docfed.mediator.read.QueryContext;
+import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
 import io.docfed.source.client.SourceClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -201,6 +206,36 @@ public final class LiveSources implements SnapshotProvider {
         ? UNKNOWN_LAG
         : "may lag %d s behind its database, and max_staleness is %d s"
             .formatted(Math.ceilDiv(lagMillis, 1000), limit.toSeconds());
+  }
+
+  /**
+   * Returns a test for the documents of which an invalid row leaves the header or one of the fields
+   * unknown at the snapshot, whose captured changes must not have expired.
+   */
+  public Predicate<DocumentId> findUnknownDocuments(
+      long snapshot, Set<Field> fields, Deadline deadline) {
+    InvalidRowCheck invalidRows =
+        new InvalidRowCheck(
+            federation, new ReaderOptions(new Object[0], false, false, false, Expression.TRUE));
+    Map<Source, MirrorCondition> conditionsBySource = readConditions(snapshot, deadline);
+    if (conditionsBySource.values().stream().anyMatch(MirrorCondition::hasUnlistedRows)) {
+      return _ -> true;
+    }
+    conditionsBySource.forEach(
+        (source, condition) -> invalidRows.addSource(source, condition, true));
+    return invalidRows.findUnknownDocuments(fields)::containsKey;
+  }
+
+  /** Returns the sources that had not finished their first load at the snapshot. */
+  public Set<Source> findUnloadedSources(long snapshot, Deadline deadline) {
+    return Maps.filterValues(readConditions(snapshot, deadline), mirror -> !mirror.isAvailable())
+        .keySet();
+  }
+
+  private Map<Source, MirrorCondition> readConditions(long snapshot, Deadline deadline) {
+    Map<String, MirrorHead> heads =
+        sources.isEmpty() ? Map.of() : log.getCaptureLog().readHeads(snapshot, deadline);
+    return Maps.toMap(sources, source -> getCondition(source, heads.get(source.name()), deadline));
   }
 
   MirrorHeads getKnownHeads() {

@@ -170,6 +170,13 @@ public final class Federation {
     return own == null ? null : own.getFirst().source();
   }
 
+  /** Returns the source of a {@link Shard#getName}, which may be that of an earlier definition. */
+  public @Nullable Source findSourceOfShard(String shardName) {
+    Source source = findSource(shardName);
+    int end = shardName.lastIndexOf('.');
+    return source != null || end < 0 ? source : findSource(shardName.substring(0, end));
+  }
+
   public List<Shard> getShards(Source source) {
     return Objects.requireNonNull(shardsBySource.get(source.name()), source.name());
   }

@@ -158,7 +158,7 @@ public final class AmendmentEndpoints {
         limits);
   }
 
-  private static ChangeFormat parseFormat(JsonFields parameters) {
+  static ChangeFormat parseFormat(JsonFields parameters) {
     return new ChangeFormat(
         parameters.getLong("change_offset", 0, Long.MAX_VALUE, 0),
         parameters.getLong("max_changes", 0, Long.MAX_VALUE, ChangeFormat.DEFAULT.maxChangeCount()),

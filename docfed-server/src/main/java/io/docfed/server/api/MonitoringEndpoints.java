@@ -145,7 +145,10 @@ public final class MonitoringEndpoints {
 
   private Stream<ActiveRequest> findQueries(Exchange exchange) {
     return tracker.listRequests(exchange.getPrincipal()).stream()
-        .filter(request -> request.getOperation().isCancellable());
+        .filter(
+            request ->
+                request.getOperation().isCancellable()
+                    && request.getOperation() != Operation.ALERTS);
   }
 
   private void listQueries(Exchange exchange) {

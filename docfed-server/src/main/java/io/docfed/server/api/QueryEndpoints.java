@@ -198,7 +198,7 @@ public final class QueryEndpoints {
   }
 
   @SuppressWarnings("NullAway") // NullAway misses type annotations on a compact constructor.
-  private static QueryRequest parseQuery(JsonFields fields) {
+  static QueryRequest parseQuery(JsonFields fields) {
     List<JsonNode> nodes = fields.getArray("parameters");
     if (nodes.size() > MAX_PARAMETERS) {
       throw new DocfedException(
@@ -327,15 +327,19 @@ public final class QueryEndpoints {
     QueryContext context = startRequest(exchange, parameters, timeoutMillis);
     AssembledDocument document =
         queries.getDocument(id, snapshot, exchange.getPrincipal(), context);
-    List<String> unversionedSources = context.getUnversionedSources();
-    if (!unversionedSources.isEmpty()) {
-      exchange.setHeader("docfed-unversioned-sources", String.join(", ", unversionedSources));
-    }
+    setUnversionedHeader(exchange, context);
     Map<String, Instant> timesBySource = context.getFreshness().getTimesBySource();
     if (!timesBySource.isEmpty()) {
       exchange.setHeader("docfed-fresh-as-of", Collections.min(timesBySource.values()).toString());
     }
     document.writeDocument(exchange, numbersAsStrings);
+  }
+
+  static void setUnversionedHeader(Exchange exchange, QueryContext context) {
+    List<String> unversionedSources = context.getUnversionedSources();
+    if (!unversionedSources.isEmpty()) {
+      exchange.setHeader("docfed-unversioned-sources", String.join(", ", unversionedSources));
+    }
   }
 
   /** Returns the id in a path whose parameters are the document type and the id. */

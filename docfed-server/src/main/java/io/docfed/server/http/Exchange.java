@@ -134,6 +134,10 @@ public final class Exchange implements JsonSink {
     return new JsonFields(object, List.of(knownNames));
   }
 
+  public @Nullable String findRequestHeader(String name) {
+    return head.headers().get(name);
+  }
+
   public byte[] getBody() {
     return ((BufferedBody) requireNonNull(body)).getBytes();
   }
@@ -214,6 +218,15 @@ public final class Exchange implements JsonSink {
             return isFirst ? List.of(createChunkedHead(), message) : List.of(message);
           });
     }
+  }
+
+  /** Sends a small part of an open-ended body, uncompressed. The request needs no slot for it. */
+  public void sendNow(byte[] content) {
+    request.awaitAudit();
+    Object message = new DefaultHttpContent(Unpooled.wrappedBuffer(content));
+    output.writeAndAwait(
+        output.hasStarted() ? List.of(message) : List.of(createChunkedHead(), message),
+        requireNonNull(request.findContext()).getDeadline());
   }
 
   private void startEncoder() {

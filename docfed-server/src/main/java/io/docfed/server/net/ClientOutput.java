@@ -107,6 +107,17 @@ public final class ClientOutput {
     ticket.resume(deadline);
   }
 
+  /** Sends messages, and returns once the socket has taken them. */
+  public void writeAndAwait(List<Object> messages, Deadline deadline) {
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    chunkInFlight = written;
+    write(channel, messages, written::complete);
+    if (!deadline.await(written)) {
+      deadline.cancel();
+    }
+    deadline.check();
+  }
+
   /** Returns the memory that streaming reserved, for a request that outlives this output. */
   public void releaseMemory(Ticket ticket) {
     if (reservedBytes > 0) {

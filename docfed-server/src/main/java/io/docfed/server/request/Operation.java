@@ -7,6 +7,10 @@ public enum Operation {
   QUERY,
   DOCUMENT,
   HISTORY,
+  CHANGES,
+  SAVED_SEARCHES,
+  /** Reads or awaits alerts, for up to an hour. */
+  ALERTS,
 
   PREVIEW,
   /** Queries the system tables of the PostgreSQL protocol. */
@@ -41,7 +45,7 @@ public enum Operation {
   /** Returns whether the operation only reads, so that it can be stopped at any point. */
   public boolean isCancellable() {
     return switch (this) {
-      case QUERY, DOCUMENT, HISTORY, PREVIEW -> true;
+      case QUERY, DOCUMENT, HISTORY, CHANGES, ALERTS, PREVIEW -> true;
       default -> false;
     };
   }
@@ -53,6 +57,6 @@ public enum Operation {
 
   /** Returns whether the operation needs a slot. The others must work under overload. */
   public boolean isAdmissionControlled() {
-    return isCancellable() || this == CATALOG || usesAmendmentLane();
+    return isCancellable() || this == CATALOG || this == SAVED_SEARCHES || usesAmendmentLane();
   }
 }

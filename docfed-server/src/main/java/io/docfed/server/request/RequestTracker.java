@@ -95,9 +95,14 @@ public final class RequestTracker {
         .toList();
   }
 
-  /** Returns whether a request that began before that {@link System#nanoTime} still runs. */
+  /**
+   * Returns whether a request that began before that {@link System#nanoTime} may still use a
+   * runtime.
+   */
   public boolean hasRequestBefore(long nanos) {
-    return requestsById.values().stream().anyMatch(request -> request.getStartNanos() - nanos < 0);
+    return requestsById.values().stream()
+        .filter(request -> request.getOperation() != Operation.ALERTS)
+        .anyMatch(request -> request.getStartNanos() - nanos < 0);
   }
 
   public void setTracer(@Nullable QueryTracer newTracer) {

@@ -1,9 +1,13 @@
 package io.docfed.server.runtime;
 
+import com.google.common.io.CountingOutputStream;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.mediator.read.DefinitionChanges;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,13 +84,39 @@ public final class RuntimeHolder {
   }
 
   /** Runs a request without effects, and repeats it whenever its runtime turns out outdated. */
-  <T> T callWithRetry(Deadline deadline, Function<MediatorRuntime, T> request) {
+  @CanIgnoreReturnValue
+  public <T> T callWithRetry(Deadline deadline, Function<MediatorRuntime, T> request) {
     MediatorRuntime runtime = getCurrent();
     while (true) {
       try {
         return request.apply(runtime);
       } catch (DocfedException e) {
         runtime = findRetryTarget(runtime, e, deadline);
+        if (runtime == null) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** An answer that is written as it is computed. */
+  public interface Report {
+    void write(MediatorRuntime runtime, OutputStream output) throws IOException;
+  }
+
+  /** Writes the report again if its runtime turns out outdated before the first byte. */
+  public void writeWithRetry(
+      OutputStream output, Deadline deadline, boolean isRepeatable, Report report)
+      throws IOException {
+    CountingOutputStream counted = new CountingOutputStream(output);
+    MediatorRuntime runtime = getCurrent();
+    while (true) {
+      try {
+        report.write(runtime, counted);
+        return;
+      } catch (DocfedException e) {
+        runtime =
+            isRepeatable && counted.getCount() == 0 ? findRetryTarget(runtime, e, deadline) : null;
         if (runtime == null) {
           throw e;
         }

@@ -1,6 +1,5 @@
 package io.docfed.server.runtime;
 
-import com.google.common.io.CountingOutputStream;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.amendment.AmendmentOutcome;
 import io.docfed.mediator.amendment.AmendmentService;
@@ -9,7 +8,6 @@ import io.docfed.mediator.amendment.HistoryRequest;
 import io.docfed.mediator.amendment.OutdatedAmendmentException;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
-import io.docfed.model.DocfedException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -94,19 +92,20 @@ public final class VersionedAmendments implements AmendmentService {
     byte[] start = body.readNBytes(MAX_RETRIED_BODY_BYTES);
     StartListener singleListener = callOnce(listener);
     boolean isWhole = start.length < MAX_RETRIED_BODY_BYTES;
-    writeWithRetry(
+    runtimes.writeWithRetry(
         output,
         limits.getDeadline(),
         isWhole,
-        (service, target) -> {
+        (runtime, target) -> {
           InputStream input = new ByteArrayInputStream(start);
-          service.writePreview(
-              isWhole ? input : new SequenceInputStream(input, body),
-              format,
-              principal,
-              singleListener,
-              target,
-              limits);
+          getService(runtime)
+              .writePreview(
+                  isWhole ? input : new SequenceInputStream(input, body),
+                  format,
+                  principal,
+                  singleListener,
+                  target,
+                  limits);
         });
   }
 
@@ -114,37 +113,11 @@ public final class VersionedAmendments implements AmendmentService {
   public void writeHistory(
       HistoryRequest request, Principal principal, OutputStream output, QueryContext limits)
       throws IOException {
-    writeWithRetry(
+    runtimes.writeWithRetry(
         output,
         limits.getDeadline(),
         true,
-        (service, target) -> service.writeHistory(request, principal, target, limits));
-  }
-
-  private interface Report {
-    void write(AmendmentService service, OutputStream output) throws IOException;
-  }
-
-  /** Writes the report again if its runtime turns out outdated before the first byte. */
-  private void writeWithRetry(
-      OutputStream output, Deadline deadline, boolean isRepeatable, Report report)
-      throws IOException {
-    CountingOutputStream counted = new CountingOutputStream(output);
-    MediatorRuntime runtime = runtimes.getCurrent();
-    while (true) {
-      try {
-        report.write(getService(runtime), counted);
-        return;
-      } catch (DocfedException e) {
-        runtime =
-            isRepeatable && counted.getCount() == 0
-                ? runtimes.findRetryTarget(runtime, e, deadline)
-                : null;
-        if (runtime == null) {
-          throw e;
-        }
-      }
-    }
+        (runtime, target) -> getService(runtime).writeHistory(request, principal, target, limits));
   }
 
   private static AmendmentService getService(MediatorRuntime runtime) {

@@ -45,11 +45,16 @@ function parseDocumentId(identity, encodedId) {
  */
 export function parseLink(schema, hash) {
   const [, name, encodedId, query] = /^#?\/?([^/?]*)(?:\/([^/?]+))?(?:\?(.*))?$/s.exec(hash) ?? [];
-  if (name !== undefined && !["", "search", "sql", "sources", "document"].includes(name)) {
+  if (name !== undefined && !["", "search", "sql", "alerts", "sources", "document"].includes(name)) {
     throw new Error(`The console has no page "${name}".`);
   } else if (name === "document" && encodedId && query === undefined) {
     return { name, id: parseDocumentId(schema.identity, encodedId) };
-  } else if (name === undefined || name === "document" || encodedId || (name === "sources" && query !== undefined)) {
+  } else if (
+    name === undefined ||
+    name === "document" ||
+    encodedId ||
+    (["alerts", "sources"].includes(name) && query !== undefined)
+  ) {
     throw new Error(DAMAGED_LINK_TEXT);
   }
   return { name: name || "search", text: parseQueryText(query ?? "") };

@@ -2,6 +2,8 @@
 import { finishOidcSignIn } from "./account/oidc.js";
 import { claimTab, endSession, markHistoryEntry, removeForeignLink } from "./account/session.js";
 import { createSignInPage } from "./account/sign-in-page.js";
+import { createAlertCounter } from "./alerts/alert-counter.js";
+import { createAlertsPage } from "./alerts/alerts-page.js";
 import { amendmentEvents, deleteDraft, listDraftIds } from "./amendment/drafts.js";
 import { apiEvents, callApi, createSignalSource, getToken, hasErrorCode, setToken } from "./api.js";
 import { createBanner, createErrorBanner, describeError } from "./banners.js";
@@ -18,11 +20,13 @@ const [main, navigation, account] = ["main", "nav", "#account"].map(
   (selector) => /** @type {HTMLElement} */ (document.querySelector(selector)),
 );
 const renewPageSignal = createSignalSource();
+const renewSessionSignal = createSignalSource();
 
 /** Keeps the URL, the forms and the drafts, so that work continues after the sign-in. @param {string} [problem] */
 function showSignIn(problem) {
   setToken(null);
   renewPageSignal();
+  renewSessionSignal();
   removeForeignLink();
   window.onhashchange = removeForeignLink;
   setChildren(navigation);
@@ -45,6 +49,7 @@ function showPages(schema, user) {
   // These two pages are kept, so that going back from a document returns to the same results.
   const sqlPage = createSqlPage(schema);
   const searchPage = createSearchPage(schema, sqlPage.replaceSql);
+  const alertCounter = createAlertCounter(renewSessionSignal());
 
   /** Returns the page that the URL names, or the reason that it names none. @param {AbortSignal} signal */
   function openPage(signal) {
@@ -57,6 +62,8 @@ function showPages(schema, user) {
     const { name, id, text = null } = link;
     if (id !== undefined) {
       return { name, page: createDocumentPage({ schema, user, id, signal }) };
+    } else if (name === "alerts") {
+      return { name, page: createAlertsPage(schema, alertCounter.markSeen, signal) };
     } else if (name === "sources") {
       return { name, page: createSourcesPage(schema, signal) };
     }
@@ -79,6 +86,7 @@ function showPages(schema, user) {
     const links = [
       ["Search", searchPage.state.getLink()],
       ["SQL", sqlPage.state.getLink()],
+      ["Alerts", "#/alerts"],
       ["Sources", "#/sources"],
       ...listDraftIds(user)
         .map((draftId) => [`Draft ${draftId}`, getDocumentLink(draftId)])
@@ -87,7 +95,12 @@ function showPages(schema, user) {
     setChildren(
       navigation,
       links.map(([label, href]) =>
-        createElement("a", { href, ariaCurrent: href.split("?")[0] === `#/${name}` ? "page" : null }, label),
+        createElement(
+          "a",
+          { href, ariaCurrent: href.split("?")[0] === `#/${name}` ? "page" : null },
+          label,
+          href === "#/alerts" && alertCounter.element,
+        ),
       ),
     );
   };

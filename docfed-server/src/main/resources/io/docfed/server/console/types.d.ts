@@ -176,3 +176,27 @@ type ElementOf<Selector extends string> = HTMLElementTagNameMap[(Selector extend
   ? Tag
   : Selector) &
   keyof HTMLElementTagNameMap];
+
+interface SavedSearch {
+  id: string;
+  name: string;
+  sql: string;
+  parameters: unknown[];
+  time: string;
+  error: string | null;
+}
+
+interface SearchAlert {
+  key: string;
+  event: "started_matching" | "stopped_matching" | "error" | "resynchronize";
+  search_id: string | null;
+  id: string | null;
+  time: string;
+  reason: string | null;
+}
+
+interface AlertPage {
+  alerts: SearchAlert[];
+  next_after: string;
+  has_more: boolean;
+}

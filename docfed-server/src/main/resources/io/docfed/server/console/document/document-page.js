@@ -18,6 +18,7 @@ import { findViews, formatDocumentScope, getCollections, getHeader } from "../sc
 import { createHistory } from "./history.js";
 import { createItemBrowser } from "./item-browser.js";
 import { BLOCK_SIZE } from "./item-table.js";
+import { createPastVersion } from "./past-version.js";
 
 /** @typedef {ReturnType<typeof createAmendmentForm> | undefined} Form undefined if the user cannot amend */
 
@@ -130,6 +131,7 @@ export function createDocumentPage({ schema, user, id, signal: pageSignal }) {
         : undefined;
     if (form && showsPreview) queueMicrotask(form.showPreview);
     const context = { schema, id: documentId, snapshot, signal };
+    const past = createPastVersion({ schema, id: documentId, signal });
     return [
       createElement(
         "div.bar",
@@ -140,7 +142,12 @@ export function createDocumentPage({ schema, user, id, signal: pageSignal }) {
       form?.element,
       createHeaderCard(getHeader(schema), row, form),
       getCollections(schema).map((collection) => createCollectionCard(context, collection, row, form)),
-      createCard("History", null, createHistory({ schema, id: documentId, signal })),
+      createCard(
+        "History",
+        [createElement("span.spacer"), past.form],
+        past.element,
+        createHistory({ schema, id: documentId, signal, showVersion: past.showVersion }),
+      ),
     ];
   }
 

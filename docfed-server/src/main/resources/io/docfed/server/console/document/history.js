@@ -14,8 +14,9 @@ const CHANGE_PAGE_SIZE = 50;
  * @param {string} options.id
  * @param {AbortSignal} options.signal
  * @param {number} [options.afterVersion] omits this version and the older ones
+ * @param {(version: number) => void} [options.showVersion] shows the whole document after an amendment
  */
-export function createHistory({ schema, id, signal, afterVersion = 0 }) {
+export function createHistory({ schema, id, signal, afterVersion = 0, showVersion }) {
   const path = `documents/${encodeURIComponent(schema.type)}/${encodeURIComponent(id)}/history`;
 
   /**
@@ -73,6 +74,9 @@ export function createHistory({ schema, id, signal, afterVersion = 0 }) {
         createElement("strong", `Version ${amendment.version}`),
         createElement("span.muted", `${formatName(amendment.operation)} by ${amendment.user} at ${time} UTC`),
         amendment.reason,
+        showVersion &&
+          amendment.operation !== "drop" &&
+          createButton("Show this version", () => showVersion(amendment.version), ".link"),
       ),
       createChangePages(amendment),
     );

@@ -1,4 +1,5 @@
 // Runs a query, and shows its rows, its plan or its failure.
+import { createSaveForm } from "../alerts/save-form.js";
 import { amendmentEvents } from "../amendment/drafts.js";
 import { callApi, createSignalSource, runQuery } from "../api.js";
 import { createBanner, createErrorBanner, createPartialBanner, createPartialButton } from "../banners.js";
@@ -90,6 +91,7 @@ export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
               onDownloadAborted,
               signal,
             }),
+        !firstPage.plan && createSaveForm(statement),
       );
     } catch (error) {
       if (!signal.aborted) {

@@ -1,0 +1,174 @@
+package io.docfed.mediator.alert;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import io.docfed.mediator.query.FilterCompiler;
+import io.docfed.mediator.read.Projection;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.Atom;
+import io.docfed.model.subquery.FieldFilter;
+import io.docfed.model.value.DocumentData;
+import io.docfed.planner.rewrite.Condition;
+import io.docfed.planner.rewrite.FilterNormalizer;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the searches that a change can affect. A search with an equality among its conjuncts is
+ * filed under those values, and every search is tested only if a field that it reads has changed.
+ */
+final class SearchIndex {
+  /** A value that every match of a search has. The field is null for the identity. */
+  private record Term(@Nullable Field field, Object value) {}
+
+  /** A compiled search. Each instance is distinct. */
+  static final class Entry {
+    final SavedSearch search;
+    final FilterCompiler.Filter filter;
+    private final Set<Field> fields = new HashSet<>();
+    private List<Term> terms = List.of();
+
+    private Entry(SavedSearch search, FilterCompiler.Filter filter) {
+      this.search = search;
+      this.filter = filter;
+      Projection.collectFields(filter.expression(), fields);
+    }
+
+    /** The fields are null if any may have changed. */
+    private boolean isAffectedBy(@Nullable Set<Field> changedFields) {
+      return changedFields == null || !Collections.disjoint(changedFields, fields);
+    }
+  }
+
+  private final Federation federation;
+  private final Map<String, Entry> entriesById = new HashMap<>();
+  private final SetMultimap<Term, Entry> entriesByTerm = HashMultimap.create();
+  private final Set<Entry> entriesWithoutTerms = new HashSet<>();
+  private final Multiset<Field> termFields = HashMultiset.create();
+  private final Multiset<Field> readFields = HashMultiset.create();
+
+  SearchIndex(Federation federation) {
+    this.federation = federation;
+  }
+
+  boolean isEmpty() {
+    return entriesById.isEmpty();
+  }
+
+  /** Returns the fields that any search reads. */
+  Set<Field> getReadFields() {
+    return readFields.elementSet();
+  }
+
+  /** Of several equalities, chooses the one under whose values the fewest searches are filed. */
+  void addSearch(SavedSearch search, FilterCompiler.Filter filter) {
+    Entry entry = new Entry(search, filter);
+    entry.terms =
+        new FilterNormalizer(federation, filter.slots())
+            .normalize(filter.expression()).getConjuncts().stream()
+                .flatMap(SearchIndex::listTermChoices)
+                .min(Comparator.comparingLong(this::countFiledSearches))
+                .orElse(List.of());
+    entriesById.put(search.id(), entry);
+    readFields.addAll(entry.fields);
+    if (entry.terms.isEmpty()) {
+      entriesWithoutTerms.add(entry);
+    }
+    for (Term term : entry.terms) {
+      entriesByTerm.put(term, entry);
+      Optional.ofNullable(term.field()).ifPresent(termFields::add);
+    }
+  }
+
+  private long countFiledSearches(List<Term> terms) {
+    return terms.stream().mapToLong(term -> entriesByTerm.get(term).size() + 1).sum();
+  }
+
+  /** Returns lists of terms, each of which has a term of every match of the condition. */
+  private static Stream<List<Term>> listTermChoices(Condition condition) {
+    return switch (condition) {
+      case Condition.Match(Atom atom) ->
+          atom.filters().stream()
+              .filter(FieldFilter.In.class::isInstance)
+              .map(
+                  filter ->
+                      ((FieldFilter.In) filter)
+                          .values().stream()
+                              .map(value -> new Term(filter.field(), value))
+                              .toList());
+      case Condition.IdIn(IdList ids) ->
+          Stream.of(ids.toList().stream().map(id -> new Term(null, id)).toList());
+      case Condition.All all -> all.operands().stream().flatMap(SearchIndex::listTermChoices);
+      case Condition.Any any -> {
+        List<Optional<List<Term>>> choices =
+            any.operands().stream().map(operand -> listTermChoices(operand).findFirst()).toList();
+        yield choices.stream().anyMatch(Optional::isEmpty)
+            ? Stream.empty()
+            : Stream.of(choices.stream().flatMap(choice -> choice.orElseThrow().stream()).toList());
+      }
+      default -> Stream.empty();
+    };
+  }
+
+  void removeSearch(String searchId) {
+    Entry entry = entriesById.remove(searchId);
+    if (entry == null) {
+      return;
+    }
+    entry.fields.forEach(readFields::remove);
+    entriesWithoutTerms.remove(entry);
+    for (Term term : entry.terms) {
+      entriesByTerm.remove(term, entry);
+      termFields.remove(term.field());
+    }
+  }
+
+  /**
+   * Returns the searches that can match one of the versions, and read one of the changed fields.
+   */
+  Set<Entry> findCandidates(List<DocumentData> versions, @Nullable Set<Field> changedFields) {
+    Set<Term> terms = new HashSet<>();
+    for (DocumentData document : versions) {
+      terms.add(new Term(null, document.id()));
+      for (Field field : termFields.elementSet()) {
+        Consumer<@Nullable Object> adder =
+            value -> {
+              if (value != null && entriesByTerm.containsKey(new Term(field, value))) {
+                terms.add(new Term(field, value));
+              }
+            };
+        if (field.isHeaderField()) {
+          adder.accept(document.getHeaderValue(field));
+        } else {
+          document
+              .getItems(federation.getSchema().getFragment(field.fragmentIndex()))
+              .forEach(item -> adder.accept(item.get(field)));
+        }
+      }
+    }
+    Set<Entry> candidates = new HashSet<>();
+    for (Entry entry :
+        Iterables.concat(
+            entriesWithoutTerms,
+            Iterables.concat(Iterables.transform(terms, entriesByTerm::get)))) {
+      if (entry.isAffectedBy(changedFields)) {
+        candidates.add(entry);
+      }
+    }
+    return candidates;
+  }
+}

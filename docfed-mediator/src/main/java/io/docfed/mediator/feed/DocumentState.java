@@ -1,0 +1,20 @@
+package io.docfed.mediator.feed;
+
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+
+/** One document at one snapshot. */
+public sealed interface DocumentState
+    permits PastDocument, DocumentState.Absent, DocumentState.Unknown {
+  DocumentState ABSENT = new Absent();
+
+  /** The document certainly did not exist. */
+  record Absent() implements DocumentState {}
+
+  /** Neither the sources nor the log can tell, and a retry will not help. */
+  record Unknown(DocfedException cause) implements DocumentState {
+    static Unknown createExpired(String reason) {
+      return new Unknown(new DocfedException(ErrorCode.SNAPSHOT_EXPIRED, reason));
+    }
+  }
+}

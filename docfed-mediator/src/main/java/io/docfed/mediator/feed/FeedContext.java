@@ -1,0 +1,95 @@
+package io.docfed.mediator.feed;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.mediator.access.AccessPolicy;
+import io.docfed.mediator.amendment.EarlierFederations;
+import io.docfed.mediator.live.LiveSources;
+import io.docfed.mediator.read.DocumentReaderFactory;
+import io.docfed.mediator.read.Projection;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
+import io.docfed.planner.rewrite.FilterNormalizer;
+import io.docfed.planner.rewrite.ViewSelector;
+import io.docfed.planner.sql.DocumentAccess;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The collaborators of one version of the definition.
+ *
+ * @param readers check no live source, because the past is never stale
+ */
+public record FeedContext(
+    Federation federation,
+    CommitLog log,
+    DocumentReaderFactory readers,
+    LiveSources live,
+    EarlierFederations earlierFederations) {
+  /** Returns whether a version of the definition renames, adds or removes data without commits. */
+  public boolean changesDocuments(Commit.DefinitionChange change) {
+    Federation before = requireNonNull(earlierFederations.findAt(change.getNumber() - 1));
+    Federation after =
+        requireNonNullElse(earlierFederations.findAt(change.getNumber()), federation);
+    return lacksSourceOf(after, before) || !describeSchema(after).equals(describeSchema(before));
+  }
+
+  private static List<Object> describeSchema(Federation federation) {
+    Schema schema = federation.getSchema();
+    return List.of(
+        schema.identityName(),
+        schema.fragments(),
+        Lists.transform(schema.fragments(), Fragment::fields));
+  }
+
+  static boolean lacksSourceOf(Federation later, Federation earlier) {
+    return earlier.getSources().stream()
+        .anyMatch(source -> later.findSource(source.name()) == null);
+  }
+
+  /** Returns the names of the read-only sources that can hold what decides a filter. */
+  public List<String> listUnversionedInputs(Expression filter, @Nullable Object[] slots) {
+    Schema schema = federation.getSchema();
+    return Projection.readBy(schema, List.of(filter))
+        .withExistence(schema)
+        .findSources(
+            new ViewSelector(federation),
+            new FilterNormalizer(federation, slots).normalize(filter).getHeaderFilters())
+        .stream()
+        .filter(Source::readOnly)
+        .map(Source::name)
+        .sorted()
+        .toList();
+  }
+
+  /** Throws FORBIDDEN if the earlier values that the policy's row filter tests are unknown. */
+  DocumentAccess compileAccess(AccessPolicy policy) {
+    DocumentAccess access =
+        policy.compileForRequests(federation.getSchema(), federation.getPartitioningFields());
+    if (access.restrictsRows()
+        && !listUnversionedInputs(access.getRowFilter(), new Object[0]).isEmpty()) {
+      throw new DocfedException(
+          ErrorCode.FORBIDDEN,
+          "your row filter depends on a read-only source, whose earlier values are unknown");
+    }
+    return access;
+  }
+
+  static Set<Field> listFilterFields(DocumentAccess access) {
+    Set<Field> fields = new HashSet<>(Set.of(Schema.VERSION_FIELD));
+    Projection.collectFields(access.getRowFilter(), fields);
+    return fields;
+  }
+}

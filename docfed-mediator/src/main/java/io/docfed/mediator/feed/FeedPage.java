@@ -1,0 +1,192 @@
+package io.docfed.mediator.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.Commit;
+import io.docfed.mediator.amendment.ChangeWriter;
+import io.docfed.mediator.read.QueryContext;
+import io.docfed.model.Deadline;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
+import io.docfed.planner.sql.DocumentAccess;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a batch of commits that one user may see. */
+final class FeedPage {
+  /** A bulk commit of more documents asks the reader to resynchronize. */
+  private static final int MAX_LISTED_IDS = 10_000;
+
+  private enum Visibility {
+    /** The user sees the commit's row changes. */
+    CHANGES,
+    /** The user must read the document, which may no longer exist. */
+    RELOAD,
+    /** The document has left the user's row filter. */
+    HIDE
+  }
+
+  private record Entry(Commit.@Nullable Amendment amendment, Visibility visibility) {}
+
+  private final FeedContext feed;
+  private final DocumentAccess access;
+  private final CommitBatch batch;
+  private final Map<Long, SortedMap<DocumentId, Entry>> entriesByNumber = new HashMap<>();
+  private final Set<Long> resynchronizedNumbers = new HashSet<>();
+
+  /** Makes all reads of the sources, so that writing the page needs only the log. */
+  FeedPage(FeedContext feed, DocumentAccess access, CommitBatch batch, QueryContext context) {
+    this.feed = feed;
+    this.access = access;
+    this.batch = batch;
+    Set<Field> filterFields = FeedContext.listFilterFields(access);
+    PastReader reader = new PastReader(feed, filterFields, context);
+    if (batch.findBulkCommit() != null) {
+      addBulkCommit(reader, context.getDeadline());
+      return;
+    }
+    for (Commit commit : batch.commits()) {
+      if (commit instanceof Commit.DefinitionChange change && feed.changesDocuments(change)) {
+        resynchronizedNumbers.add(commit.getNumber());
+      }
+    }
+    List<Commit.Amendment> amendments = batch.listAmendments();
+    Set<DocumentId> undecidedIds = new HashSet<>();
+    for (Commit.Amendment amendment : amendments) {
+      if (!access.restrictsRows()) {
+        putEntry(amendment.documentId(), amendment, Visibility.CHANGES);
+      } else if (!tryDecideFromHeaders(amendment, filterFields)) {
+        undecidedIds.add(amendment.documentId());
+      }
+    }
+    reader.visitAmendments(
+        batch,
+        amendments.stream()
+            .filter(amendment -> undecidedIds.contains(amendment.documentId()))
+            .toList(),
+        this::addChange);
+  }
+
+  private void addBulkCommit(PastReader reader, Deadline deadline) {
+    List<DocumentId> ids = batch.listBulkIds(feed.log(), MAX_LISTED_IDS, deadline);
+    if (ids == null) {
+      resynchronizedNumbers.add(batch.endNumber());
+    } else if (access.restrictsRows()) {
+      reader.visitBulkCommit(batch, ids, this::addChange);
+    } else {
+      ids.forEach(id -> putEntry(id, null, Visibility.RELOAD));
+    }
+  }
+
+  /** Most commits hold all that a row filter tests, so that no source is asked. */
+  private boolean tryDecideFromHeaders(Commit.Amendment amendment, Set<Field> filterFields) {
+    PastDocument before = PastDocument.readHeader(feed.federation(), amendment, false);
+    PastDocument after = PastDocument.readHeader(feed.federation(), amendment, true);
+    if (!before.hasOverlaidFields(filterFields) || !after.hasOverlaidFields(filterFields)) {
+      return false;
+    }
+    AmendmentInfo.Kind kind = amendment.info().kind();
+    addChange(
+        amendment.documentId(),
+        amendment,
+        kind == AmendmentInfo.Kind.CREATE ? DocumentState.ABSENT : before,
+        kind == AmendmentInfo.Kind.DROP ? DocumentState.ABSENT : after);
+    return true;
+  }
+
+  private void addChange(
+      DocumentId id,
+      Commit.@Nullable Amendment amendment,
+      DocumentState before,
+      DocumentState after) {
+    if (before instanceof DocumentState.Unknown || after instanceof DocumentState.Unknown) {
+      resynchronizedNumbers.add(getNumber(amendment));
+      return;
+    }
+    boolean wasVisible = before instanceof PastDocument document && access.permits(document);
+    boolean isVisible = after instanceof PastDocument document && access.permits(document);
+    if (!wasVisible && !isVisible) {
+      return;
+    }
+    if (!isVisible && after instanceof PastDocument) {
+      putEntry(id, amendment, Visibility.HIDE);
+    } else if (amendment == null || (!wasVisible && before instanceof PastDocument)) {
+      putEntry(id, amendment, Visibility.RELOAD);
+    } else {
+      putEntry(id, amendment, Visibility.CHANGES);
+    }
+  }
+
+  private void putEntry(
+      DocumentId id, Commit.@Nullable Amendment amendment, Visibility visibility) {
+    entriesByNumber
+        .computeIfAbsent(getNumber(amendment), _ -> new TreeMap<>())
+        .put(id, new Entry(amendment, visibility));
+  }
+
+  private long getNumber(Commit.@Nullable Amendment amendment) {
+    return amendment == null ? batch.endNumber() : amendment.getNumber();
+  }
+
+  boolean isEmpty() {
+    return entriesByNumber.isEmpty() && resynchronizedNumbers.isEmpty();
+  }
+
+  /** Writes one object for each commit that has something to show. */
+  void writeCommits(JsonGenerator json, ChangeWriter writer) throws IOException {
+    writer.countPage(batch.listAmendments());
+    for (Commit commit : batch.commits()) {
+      SortedMap<DocumentId, Entry> entries =
+          entriesByNumber.getOrDefault(commit.getNumber(), Collections.emptySortedMap());
+      boolean needsResynchronization = resynchronizedNumbers.contains(commit.getNumber());
+      if (entries.isEmpty() && !needsResynchronization) {
+        continue;
+      }
+      json.writeStartObject();
+      json.writeNumberField("snapshot", commit.getNumber());
+      json.writeStringField("time", commit.time().toString());
+      json.writeStringField("type", getTypeName(commit));
+      json.writeBooleanField("resynchronize", needsResynchronization);
+      json.writeArrayFieldStart("documents");
+      for (Map.Entry<DocumentId, Entry> entry : entries.entrySet()) {
+        writeDocument(json, writer, entry.getKey(), entry.getValue());
+      }
+      json.writeEndArray();
+      json.writeEndObject();
+    }
+  }
+
+  private void writeDocument(JsonGenerator json, ChangeWriter writer, DocumentId id, Entry entry)
+      throws IOException {
+    json.writeStartObject();
+    json.writeFieldName("id");
+    writer.writeValue(json, access.getSchema().identityType(), id.getStoredValue());
+    switch (entry.visibility()) {
+      case CHANGES -> writer.writeAmendmentFields(json, requireNonNull(entry.amendment()));
+      case RELOAD -> json.writeStringField("operation", "reload");
+      case HIDE -> json.writeStringField("operation", "hide");
+    }
+    json.writeEndObject();
+  }
+
+  private static String getTypeName(Commit commit) {
+    return switch (commit) {
+      case Commit.Transaction _ -> "transaction";
+      case Commit.Capture _, Commit.BulkCapture _ -> "capture";
+      case Commit.Import _ -> "import";
+      case Commit.Baseline _ -> "baseline";
+      case Commit.DefinitionChange _ -> "definition";
+      case Commit.Fence _ -> "fence";
+    };
+  }
+}

@@ -1,0 +1,188 @@
+package io.docfed.mediator.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.docfed.commitlog.Commit;
+import io.docfed.mediator.read.Projection;
+import io.docfed.mediator.read.QueryContext;
+import io.docfed.mediator.read.ReaderOptions;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.expression.Expression;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads documents at any snapshot, for one request and without a policy. It reads a retained
+ * snapshot from the sources, and any other by undoing the later commits. A failure that a retry may
+ * overcome is thrown, and any other makes only its document {@linkplain DocumentState.Unknown
+ * unknown}.
+ */
+public final class PastReader {
+  /** The most documents that are in memory together, for each snapshot. */
+  private static final int BATCH_SIZE = 256;
+
+  /** Receives one document before and after one commit. Both are valid only during the call. */
+  public interface Visitor {
+    /** The amendment is null for a bulk commit. */
+    void visitChange(
+        DocumentId id,
+        Commit.@Nullable Amendment amendment,
+        DocumentState before,
+        DocumentState after);
+  }
+
+  private final FeedContext feed;
+  private final Projection projection;
+  private final Set<Field> fields = new HashSet<>();
+  private final QueryContext context;
+
+  /** The documents also have their version and the header fields that select their sources. */
+  public PastReader(FeedContext feed, Set<Field> readFields, QueryContext context) {
+    this.feed = feed;
+    this.context = context;
+    fields.addAll(readFields);
+    fields.add(Schema.VERSION_FIELD);
+    feed.federation().getPartitioningFields().stream()
+        .filter(Field::isHeaderField)
+        .forEach(fields::add);
+    projection = Projection.of(feed.federation().getSchema(), fields);
+  }
+
+  /** Visits amendments of the batch. They must include all that change the fields of their ids. */
+  public void visitAmendments(
+      CommitBatch batch, List<Commit.Amendment> amendments, Visitor visitor) {
+    ListMultimap<DocumentId, Commit.Amendment> amendmentsById =
+        Multimaps.index(amendments, Commit.Amendment::documentId);
+    for (List<DocumentId> ids : Iterables.partition(amendmentsById.keySet(), BATCH_SIZE)) {
+      Map<DocumentId, DocumentState> lastStates = readStates(ids, batch.endNumber());
+      Predicate<DocumentId> wasUnknown = findUnknownDocuments(batch.startNumber());
+      // The owner's delete holds only that source's rows, and a chunked amendment may hold
+      // millions.
+      Map<Long, Map<DocumentId, DocumentState>> earlierStates = new HashMap<>();
+      ids.stream()
+          .flatMap(id -> amendmentsById.get(id).stream())
+          .filter(commit -> commit.isChunked() || Rewinder.isCapturedDrop(commit))
+          .collect(Collectors.groupingBy(Commit.Amendment::getNumber))
+          .forEach(
+              (number, commits) ->
+                  earlierStates.put(
+                      number,
+                      readStates(
+                          Lists.transform(commits, Commit.Amendment::documentId),
+                          batch.getNumberBefore(number))));
+      for (DocumentId id : ids) {
+        DocumentState after = requireNonNull(lastStates.get(id));
+        for (Commit.Amendment commit : amendmentsById.get(id).reversed()) {
+          DocumentState before = earlierStates.getOrDefault(commit.getNumber(), Map.of()).get(id);
+          if (before == null && (after instanceof DocumentState.Unknown || wasUnknown.test(id))) {
+            before = readState(id, batch.getNumberBefore(commit.getNumber()));
+          } else if (before == null) {
+            before =
+                Rewinder.undoCommit(
+                    feed.federation(),
+                    after instanceof PastDocument document ? document.copy() : after,
+                    commit,
+                    fields);
+          }
+          visitor.visitChange(id, commit, before, after);
+          after = before;
+        }
+      }
+    }
+  }
+
+  /** Visits the documents of a batch's bulk commit. */
+  public void visitBulkCommit(CommitBatch batch, List<DocumentId> allIds, Visitor visitor) {
+    for (List<DocumentId> ids : Lists.partition(allIds, BATCH_SIZE)) {
+      Map<DocumentId, DocumentState> earlierStates =
+          batch.findBulkCommit() instanceof Commit.Import
+              ? Map.of()
+              : readStates(ids, batch.startNumber());
+      readStates(ids, batch.endNumber())
+          .forEach(
+              (id, after) ->
+                  visitor.visitChange(
+                      id, null, earlierStates.getOrDefault(id, DocumentState.ABSENT), after));
+    }
+  }
+
+  DocumentState readState(DocumentId id, long number) {
+    return requireNonNull(readStates(List.of(id), number).get(id));
+  }
+
+  private Map<DocumentId, DocumentState> readStates(List<DocumentId> ids, long number) {
+    Deadline deadline = context.getDeadline();
+    Map<DocumentId, DocumentState> states = new LinkedHashMap<>();
+    try {
+      fetchStates(ids, feed.log().resolveSnapshot(number, deadline), states);
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+        throw e;
+      }
+      Snapshot head = feed.log().readSnapshot(deadline);
+      fetchStates(ids, head, states);
+      Rewinder rewinder = new Rewinder(feed, number, head.number(), fields, context);
+      states.replaceAll(rewinder::rewindDocument);
+      if (rewinder.hasObstacle()) {
+        return states;
+      }
+    }
+    Predicate<DocumentId> isUnknown = findUnknownDocuments(number);
+    states.replaceAll(
+        (id, state) ->
+            isUnknown.test(id)
+                ? new DocumentState.Unknown(
+                    new DocfedException(ErrorCode.SOURCE_ERROR, "one of its rows was invalid"))
+                : state);
+    return states;
+  }
+
+  private Predicate<DocumentId> findUnknownDocuments(long number) {
+    return feed.live().findUnknownDocuments(number, fields, context.getDeadline());
+  }
+
+  /** Bisects a batch that fails because of one document's data. */
+  private void fetchStates(
+      List<DocumentId> ids, Snapshot snapshot, Map<DocumentId, DocumentState> states) {
+    try {
+      ids.forEach(id -> states.put(id, DocumentState.ABSENT));
+      feed.readers()
+          .open(
+              context,
+              snapshot,
+              new ReaderOptions(new Object[0], false, true, false, Expression.TRUE))
+          .fetch(ids, projection, Expression.TRUE)
+          .forEachRemaining(
+              document ->
+                  states.put(
+                      document.id(), new PastDocument(feed.federation(), document.id(), document)));
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR) {
+        throw e;
+      }
+      if (ids.size() == 1) {
+        states.put(ids.getFirst(), new DocumentState.Unknown(e));
+      } else {
+        Lists.partition(ids, Math.ceilDiv(ids.size(), 2))
+            .forEach(half -> fetchStates(half, snapshot, states));
+      }
+    }
+  }
+}

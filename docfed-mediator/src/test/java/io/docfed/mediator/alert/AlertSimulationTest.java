@@ -1,0 +1,355 @@
+package io.docfed.mediator.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.docfed.commitlog.RecordStore;
+import io.docfed.mediator.access.AccessPolicy;
+import io.docfed.mediator.access.Role;
+import io.docfed.mediator.query.QueryRequest;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.id.DocumentId;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Runs the real evaluators, savers and inboxes over a store whose calls are lost, repeated late and
+ * interleaved with other actors. Each commit alerts every search, so an inbox must hold each commit
+ * after a search's acknowledgement once, and in order.
+ */
+class AlertSimulationTest {
+  private static final int SEED_COUNT = 300;
+  private static final Deadline DEADLINE = Deadline.createUnlimited();
+
+  private enum Defect {
+    NONE,
+    /** A replaced evaluator can still write. */
+    IGNORES_GUARD,
+    /** A read of the searches may be older than the commits that were read before it. */
+    STALE_EDITS
+  }
+
+  @Test
+  void everyCommitAfterASaveAlertsOnceAndInOrder() {
+    IntStream.range(0, SEED_COUNT).forEach(seed -> new Simulation(seed, Defect.NONE).run());
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = Defect.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void injectedDefectIsCaught(Defect defect) {
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, SEED_COUNT).forEach(seed -> new Simulation(seed, defect).run()))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void readerIsToldOfAlertsThatAFullInboxOrARestoreHasLost() {
+    Simulation simulation = new Simulation(1, Defect.NONE);
+    simulation.hasFaults = false;
+    simulation.saveSearch();
+    simulation.headNumber += AlertRecords.INBOX_CAPACITY + 5;
+    simulation.finishEvaluation();
+    Owner owner = Iterables.getOnlyElement(simulation.firstCommitsBySearch.keySet()).owner();
+    Inbox inbox = new Inbox(simulation, owner, AccessPolicy.UNRESTRICTED);
+    for (Inbox.Position position :
+        List.of(
+            new Inbox.Position(2, 2), new Inbox.Position(50, 49), new Inbox.Position(99_999, 1))) {
+      List<Inbox.Delivery> deliveries = inbox.readPage(position, 1, DEADLINE).deliveries();
+      assertThat(deliveries.getFirst().alert().event()).isEqualTo(Alert.Event.RESYNCHRONIZE);
+      assertThat(deliveries.getLast().alert().snapshot()).isEqualTo(6);
+    }
+    assertThat(inbox.readPage(new Inbox.Position(50, 50), 1, DEADLINE).end())
+        .isEqualTo(new Inbox.Position(51, 51));
+  }
+
+  private static final class Simulation implements RecordStore, Owner.Directory {
+    final int seed;
+    final Defect defect;
+    final Random random;
+    final NavigableMap<String, byte[]> records = new TreeMap<>();
+    final List<Runnable> delayedWrites = new ArrayList<>();
+    final List<AlertEvaluator> idleEvaluators = new ArrayList<>();
+    final Map<SavedSearch, Long> firstCommitsBySearch = new LinkedHashMap<>();
+    final Map<SavedSearch, Long> deletionsBySearch = new HashMap<>();
+    final Map<Owner, List<Inbox.Delivery>> deliveriesByOwner = new HashMap<>();
+    final SavedSearches searches = new SavedSearches(this, this::generateId);
+    final Supplier<SearchMatcher> matcherFactory = EveryCommitMatcher::new;
+    boolean hasFaults = true;
+    long headNumber;
+    long nowMillis = 100_000;
+    int depth;
+
+    Simulation(int seed, Defect defect) {
+      this.seed = seed;
+      this.defect = defect;
+      random = new Random(seed);
+      IntStream.range(0, 3).forEach(_ -> idleEvaluators.add(createEvaluator()));
+    }
+
+    String generateId() {
+      return Long.toHexString(random.nextLong());
+    }
+
+    AlertEvaluator createEvaluator() {
+      long skewMillis = random.nextInt(50_000);
+      return new AlertEvaluator(
+          new AlertEvaluator.Environment(
+              this, () -> this, () -> Instant.ofEpochMilli(nowMillis + skewMillis), random));
+    }
+
+    void run() {
+      IntStream.range(0, 300).forEach(_ -> runActor());
+      hasFaults = false;
+      delayedWrites.forEach(Runnable::run);
+      finishEvaluation();
+      firstCommitsBySearch.forEach(
+          (search, firstCommit) -> {
+            readInbox(search.owner());
+            List<Long> numbers =
+                deliveriesByOwner.get(search.owner()).stream()
+                    .map(Inbox.Delivery::alert)
+                    .filter(alert -> alert.searchId().equals(search.id()))
+                    .map(Alert::snapshot)
+                    .toList();
+            assertThat(numbers).as("seed %d", seed).isSorted().doesNotHaveDuplicates();
+            if (deletionsBySearch.containsKey(search)) {
+              assertThat(numbers)
+                  .as("seed %d", seed)
+                  .allMatch(number -> number <= deletionsBySearch.get(search));
+            } else {
+              assertThat(numbers.stream().filter(number -> number >= firstCommit))
+                  .as("seed %d", seed)
+                  .containsExactlyElementsOf(
+                      LongStream.rangeClosed(firstCommit, headNumber).boxed().toList());
+            }
+          });
+    }
+
+    void finishEvaluation() {
+      AlertEvaluator evaluator = createEvaluator();
+      for (int step = 0; step < headNumber + 5; step++) {
+        nowMillis += 4000;
+        var _ = evaluator.runStep(matcherFactory, DEADLINE);
+      }
+    }
+
+    void runActor() {
+      try {
+        switch (random.nextInt(14)) {
+          case 0, 1, 2 -> headNumber++;
+          case 3 -> nowMillis += random.nextInt(5000);
+          case 4 -> saveSearch();
+          case 5 -> deleteSearch();
+          case 6 -> readInbox(pickOwner());
+          case 7 -> {
+            if (!delayedWrites.isEmpty()) {
+              delayedWrites.remove(random.nextInt(delayedWrites.size())).run();
+            }
+          }
+          default -> stepEvaluator();
+        }
+      } catch (DocfedException _) {
+        // The actor has lost a message.
+      }
+    }
+
+    Owner pickOwner() {
+      return new Owner("user" + random.nextInt(3), "");
+    }
+
+    void saveSearch() {
+      SavedSearch search =
+          new SavedSearch(
+              generateId(),
+              pickOwner(),
+              Role.ANALYST,
+              "",
+              QueryRequest.of(""),
+              headNumber,
+              Instant.EPOCH);
+      searches.saveSearch(search, DEADLINE);
+      firstCommitsBySearch.put(search, headNumber + 1);
+    }
+
+    void deleteSearch() {
+      if (!firstCommitsBySearch.isEmpty() && random.nextBoolean()) {
+        SavedSearch search =
+            Iterables.get(
+                firstCommitsBySearch.keySet(), random.nextInt(firstCommitsBySearch.size()));
+        deletionsBySearch.putIfAbsent(search, Long.MAX_VALUE);
+        var _ = searches.deleteSearch(search.owner(), search.id(), DEADLINE);
+        deletionsBySearch.merge(search, headNumber, Math::min);
+      }
+    }
+
+    void readInbox(Owner owner) {
+      List<Inbox.Delivery> deliveries =
+          deliveriesByOwner.computeIfAbsent(owner, _ -> new ArrayList<>());
+      int count = deliveries.size();
+      Inbox.Page page =
+          new Inbox(this, owner, AccessPolicy.UNRESTRICTED)
+              .readPage(
+                  count == 0 ? Inbox.Position.START : deliveries.getLast().position(),
+                  100_000,
+                  DEADLINE);
+      assertThat(page.deliveries())
+          .as("seed %d", seed)
+          .allMatch(delivery -> delivery.alert().reason().isEmpty());
+      if (deliveries.size() == count) {
+        deliveries.addAll(page.deliveries());
+      }
+    }
+
+    void stepEvaluator() {
+      if (!idleEvaluators.isEmpty()) {
+        AlertEvaluator evaluator = idleEvaluators.remove(random.nextInt(idleEvaluators.size()));
+        try {
+          var _ = evaluator.runStep(matcherFactory, DEADLINE);
+        } finally {
+          idleEvaluators.add(random.nextInt(30) == 0 ? createEvaluator() : evaluator);
+        }
+      }
+    }
+
+    /** Pauses the caller while others run, and may lose its message. */
+    void injectFaults() {
+      if (hasFaults && depth < 2 && random.nextInt(12) == 0) {
+        depth++;
+        IntStream.range(0, random.nextInt(12)).forEach(_ -> runActor());
+        depth--;
+      }
+      if (hasFaults && random.nextInt(60) == 0) {
+        throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "lost");
+      }
+    }
+
+    @Override
+    public boolean tryWrite(
+        String guardKey,
+        byte @Nullable [] expectedValue,
+        Map<String, Optional<byte[]>> changes,
+        Deadline deadline) {
+      Map<String, Optional<byte[]>> sent = Map.copyOf(changes);
+      BooleanSupplier write =
+          () -> {
+            boolean isAccepted =
+                defect == Defect.IGNORES_GUARD
+                    || Arrays.equals(records.get(guardKey), expectedValue);
+            if (isAccepted) {
+              sent.forEach((key, value) -> records.compute(key, (_, _) -> value.orElse(null)));
+            }
+            return isAccepted;
+          };
+      if (hasFaults && random.nextInt(5) == 0) {
+        delayedWrites.add(
+            () -> {
+              var _ = write.getAsBoolean();
+            });
+      }
+      injectFaults();
+      boolean isAccepted = write.getAsBoolean();
+      injectFaults();
+      return isAccepted;
+    }
+
+    @Override
+    public SortedMap<String, byte[]> readRange(
+        String fromKey, String toKey, int limit, long minCommit, Deadline deadline) {
+      injectFaults();
+      SortedMap<String, byte[]> page = new TreeMap<>();
+      if (!(defect == Defect.STALE_EDITS
+          && fromKey.startsWith(AlertRecords.EDIT_PREFIX)
+          && random.nextInt(9) == 0)) {
+        int pageSize = Math.min(limit, hasFaults ? 1 + random.nextInt(20) : limit);
+        records.subMap(fromKey, toKey).entrySet().stream()
+            .limit(pageSize)
+            .forEach(entry -> page.put(entry.getKey(), entry.getValue()));
+      }
+      injectFaults();
+      return page;
+    }
+
+    @Override
+    public boolean isDeleted(Owner owner) {
+      return false;
+    }
+
+    @Override
+    public AccessPolicy findPolicy(Owner owner, Role role) {
+      return AccessPolicy.UNRESTRICTED;
+    }
+
+    private final class EveryCommitMatcher implements SearchMatcher {
+      final Map<String, SavedSearch> searchesById = new TreeMap<>();
+
+      @Override
+      public @Nullable String putSearch(SavedSearch search, AccessPolicy policy) {
+        searchesById.put(search.id(), search);
+        return null;
+      }
+
+      @Override
+      public void removeSearch(SavedSearch search) {
+        searchesById.remove(search.id());
+      }
+
+      @Override
+      public Batch readBatch(long afterNumber, Deadline deadline) {
+        long endNumber = Math.min(headNumber, afterNumber + 1 + random.nextInt(8));
+        injectFaults();
+        return new Batch() {
+          @Override
+          public long getEndNumber() {
+            return endNumber;
+          }
+
+          @Override
+          public boolean hasMore() {
+            return false;
+          }
+
+          @Override
+          public void findAlerts(Sink sink) {
+            for (long number = endNumber; number > afterNumber; number--) {
+              injectFaults();
+              sink.reportProgress();
+              for (SavedSearch search : searchesById.values()) {
+                sink.addAlert(
+                    search,
+                    new Alert(
+                        Alert.Event.STARTED_MATCHING,
+                        search.id(),
+                        DocumentId.of(1),
+                        number,
+                        Instant.EPOCH,
+                        ""));
+              }
+            }
+          }
+        };
+      }
+    }
+  }
+}
