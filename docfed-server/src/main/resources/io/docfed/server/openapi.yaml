@@ -230,6 +230,7 @@ paths:
       x-role: analyst
       parameters:
         - $ref: "#/components/parameters/AlertPosition"
+        - {name: duration_ms, in: query, description: The stream ends after this time., schema: {type: integer, minimum: 0, maximum: 3600000, default: 3600000}}
         - {name: Last-Event-ID, in: header, description: Takes precedence over `after`., schema: {type: string}}
         - $ref: "#/components/parameters/NumbersAsStrings"
       responses:

@@ -131,7 +131,11 @@ class AccessControlTest extends ClusterTestBase {
   private static ApiClient.Answer call(ApiClient client, OpenApi.Operation operation) {
     return client.send(
         operation.method(),
-        operation.path().replace("{type}", "orders").replaceAll("\\{\\w+}", "1"),
+        operation
+            .path()
+            .replace("{type}", "orders")
+            .replace("/stream", "/stream?duration_ms=0")
+            .replaceAll("\\{\\w+}", "1"),
         "{}");
   }
 

@@ -226,11 +226,15 @@ public final class AlertEndpoints {
 
   /** Ends when the mediator drains, and the client then reconnects with its last event's id. */
   private void streamAlerts(Exchange exchange) {
-    JsonFields parameters = exchange.getQueryParameters("after", "numbers_as_strings");
+    JsonFields parameters =
+        exchange.getQueryParameters("after", "duration_ms", "numbers_as_strings");
     String lastEventId = exchange.findRequestHeader("last-event-id");
     String after = lastEventId != null ? lastEventId : parameters.findString("after");
     boolean numbersAsStrings = parameters.getBoolean("numbers_as_strings", false);
-    Deadline streamEnd = Deadline.after(MAX_STREAM_TIME);
+    Deadline streamEnd =
+        Deadline.afterMillis(
+            parameters.getLong(
+                "duration_ms", 0, MAX_STREAM_TIME.toMillis(), MAX_STREAM_TIME.toMillis()));
     Deadline deadline =
         exchange.request().start(MAX_STREAM_TIME.multipliedBy(2).toMillis()).getDeadline();
     Inbox inbox = openInbox(exchange);
@@ -247,7 +251,12 @@ public final class AlertEndpoints {
                 .formatted(delivery.position(), describeAlert(delivery, numbersAsStrings)));
       }
       exchange.sendNow(events.toString().getBytes(UTF_8));
-      boolean hasAlert = awaitAlert(inbox, page, HEARTBEAT_INTERVAL, deadline);
+      boolean hasAlert =
+          awaitAlert(
+              inbox,
+              page,
+              Comparators.min(HEARTBEAT_INTERVAL, Duration.ofNanos(streamEnd.getRemainingNanos())),
+              deadline);
       if (streamEnd.isExpired() || tracker.isDraining()) {
         return;
       }
