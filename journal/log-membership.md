@@ -41,6 +41,21 @@ The *newest membership* is that of the greatest log among the answers. A committ
 
 The Raft configuration has only names. Storing addresses in the state machine was rejected: after a restart of all members, nobody has applied them before the election that needs them. Of any two members, the later one has the other in its cluster file, so they exchange addresses every 2 s and store nothing. A quorum read carries a hash of the client's membership, and gets the list if it differs.
 
+## A record of the members on each machine
+
+A model tester found two faults of a change by an edit of the cluster file. Both have one cause: between the edit and its commit, the file was the only list outside the members' own disks, and it was wrong.
+
+- After a crash of all members, nothing started the outgoing one, and the others lacked its address. The log stayed down.
+- With {1, 2, 3} edited to {3, 4, 5} and member 3's disk lost, three empty nodes agreed on their members, and [began a second log](bugs/added-members-begin-new-log.md).
+
+| option | outcome |
+|---|---|
+| Refuse a change that keeps fewer than two members | Not built. The nodes start before any command sees the change, and it leaves the first fault |
+| A flag for founders, given only by the first start | Not built. systemd and containers start nodes without a command that knows it is the first, and a recovery from databases begins a new log too |
+| **Each member writes the committed members beside the cluster file** | Chosen, as `MemberFile` |
+
+The record only adds addresses to probe and refuses a new log, so an old one cannot break M1 to M4. It does not exist where that directory is read-only.
+
 ## What the simulation found
 
 `SimulationTest` now has seven nodes, pre-votes and joint configurations. It changes the members at random, reuses names, and ends by killing one of five members and restarting the others. 6,000 seeds pass. Without the fence 66 of 300 seeds lose an entry, and with the client's own list 21 of 300 read a stale head.

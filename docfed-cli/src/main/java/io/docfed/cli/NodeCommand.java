@@ -11,6 +11,8 @@ import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -90,16 +92,16 @@ final class NodeCommand implements Callable<Integer> {
     throw node.getFailure().join();
   }
 
-  /** A learner and the agent are not among the file's nodes. */
+  /** A learner, an outgoing member of the log and the agent are not among the file's nodes. */
   private ClusterConfig addOwnNode(ClusterDirectory cluster, ClusterConfig config)
       throws IOException {
-    return config.nodes().stream().anyMatch(node -> node.getName().equals(name))
-        ? config
-        : config.withNodes(
-            Stream.concat(
-                    config.nodes().stream(),
-                    Stream.of(cluster.addAuxiliaryNodes(config).getNode(name)))
-                .toList());
+    if (config.nodes().stream().anyMatch(node -> node.getName().equals(name))) {
+      return config;
+    }
+    List<NodeConfig> candidates = new ArrayList<>(cluster.addAuxiliaryNodes(config).nodes());
+    candidates.addAll(cluster.listOutgoingLogNodes(config));
+    NodeConfig own = config.withNodes(candidates).getNode(name);
+    return config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(own)).toList());
   }
 
   private static void exitAtEndOfInput() {

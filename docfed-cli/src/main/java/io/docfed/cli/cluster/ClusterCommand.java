@@ -11,6 +11,7 @@ import io.docfed.cli.placement.RepairCommand;
 import io.docfed.cli.placement.ReplicaCommand;
 import io.docfed.cli.placement.UpgradeCommand;
 import io.docfed.cli.plan.PlanCommand;
+import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ public final class ClusterCommand {
     }
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       List<NodeConfig> nodes = selectNodes(cluster, names);
+      if (nodes.stream().anyMatch(node -> node.getRole() == Topology.Role.COMMIT_LOG)) {
+        cluster.startOutgoingLogNodes();
+      }
       List<NodeConfig> started = cluster.startNodes(nodes);
       nodes.forEach(
           node ->

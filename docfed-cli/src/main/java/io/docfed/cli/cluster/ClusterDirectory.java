@@ -8,6 +8,7 @@ import io.docfed.cli.node.NodeDirectory;
 import io.docfed.cli.node.PlacementFile;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.raft.MemberFile;
 import io.docfed.definition.DefinitionLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -136,6 +137,7 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
         getClusterFile(),
         getSecretFile(),
         getAdminTokenFile(),
+        MemberFile.locate(path).path(),
         getStartMarker().file());
   }
 
@@ -258,6 +260,19 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
     }
     String host = Files.readString(getHostFile()).strip();
     return config.listNodesOnHost(host);
+  }
+
+  /**
+   * Returns this machine's members of the commit log that an edit has removed from the cluster
+   * file. Until that change commits, the others cannot restart without them.
+   */
+  public List<NodeConfig> listOutgoingLogNodes(ClusterConfig config) throws IOException {
+    List<String> names = Lists.transform(config.nodes(), NodeConfig::getName);
+    return MemberFile.locate(path).readNodes().stream()
+        .filter(node -> !names.contains(node.name()))
+        .filter(node -> NodeDirectory.holdsData(getNodeDirectory(node.name())))
+        .map(node -> NodeConfig.createLike(node, config.nodes()))
+        .toList();
   }
 
   /** Returns this machine's agent, or null in a cluster without agents. */

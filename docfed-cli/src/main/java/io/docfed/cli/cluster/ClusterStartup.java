@@ -1,5 +1,6 @@
 package io.docfed.cli.cluster;
 
+import com.google.common.collect.Lists;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
@@ -8,6 +9,7 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.raft.MemberFile;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -75,9 +77,18 @@ public final class ClusterStartup implements AutoCloseable {
   /** Starts the commit log, which knows the definition that the other nodes will run. */
   void startLog(LocalCluster current) throws IOException, InterruptedException {
     List<NodeConfig> logNodes = current.getConfig().getNodes(Topology.Role.COMMIT_LOG);
+    current.startOutgoingLogNodes();
     startProcesses(current, logNodes, false);
     Progress progress = new Progress("Starting");
-    current.waitUntilReady(logNodes.subList(0, 1), progress);
+    List<String> memberNames =
+        Lists.transform(
+            MemberFile.locate(current.getDirectory().path()).readNodes(), Topology.Node::name);
+    NodeConfig member =
+        logNodes.stream()
+            .filter(node -> memberNames.contains(node.getName()))
+            .findFirst()
+            .orElse(logNodes.getFirst());
+    current.waitUntilReady(List.of(member), progress);
     // An interrupted command may have left nodes in the file that are not members yet.
     new LogMemberChange(current.getDirectory()).applyClusterFile(false);
     current.waitUntilReady(logNodes, progress);

@@ -201,6 +201,16 @@ public final class LocalCluster implements AutoCloseable {
     return started;
   }
 
+  /** See {@link ClusterDirectory#listOutgoingLogNodes}. An agent runs those of its own moves. */
+  void startOutgoingLogNodes() throws IOException {
+    if (directory.findAgent(config) == null) {
+      for (NodeConfig node : processes.startNodes(directory.listOutgoingLogNodes(config), false)) {
+        System.out.println(
+            node.getName() + " started: it is a member until `docfed cluster apply` removes it");
+      }
+    }
+  }
+
   /** Probes the nodes in parallel. */
   public List<NodeStatus> fetchStatuses(List<NodeConfig> nodes) throws InterruptedException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

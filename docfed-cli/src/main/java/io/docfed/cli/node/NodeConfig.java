@@ -63,7 +63,7 @@ public record NodeConfig(
    * Returns a node that the controller has placed, with the heap of a similar one in {@code
    * listed}.
    */
-  static NodeConfig createLike(Topology.Node node, List<NodeConfig> listed) {
+  public static NodeConfig createLike(Topology.Node node, List<NodeConfig> listed) {
     String heap =
         listed.stream()
             .filter(

@@ -8,6 +8,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.raft.CommitLogNode;
 import io.docfed.commitlog.raft.CommitLogSupervisor;
+import io.docfed.commitlog.raft.MemberFile;
 import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.host.DefinitionHost;
 import io.docfed.rpc.Credentials;
@@ -112,7 +113,12 @@ public final class RunningNode implements AutoCloseable {
                 path,
                 gate ->
                     CommitLogNode.start(
-                        config.getTopology(), node.getName(), credentials, path, gate));
+                        config.getTopology(),
+                        node.getName(),
+                        credentials,
+                        path,
+                        gate,
+                        MemberFile.locate(config.baseDirectory())));
         yield new Service(log, log::isReady, log.getFailure());
       }
       case SOURCE -> {

@@ -81,7 +81,7 @@ public final class CommitLogNode implements AutoCloseable {
   public static CommitLogNode start(
       Topology topology, String nodeName, Credentials credentials, Path directory)
       throws IOException {
-    return start(topology, nodeName, credentials, directory, new RecoveryGate());
+    return start(topology, nodeName, credentials, directory, new RecoveryGate(), null);
   }
 
   /** Starts a node with the gate that a {@link CommitLogSupervisor} provides. */
@@ -90,10 +90,11 @@ public final class CommitLogNode implements AutoCloseable {
       String nodeName,
       Credentials credentials,
       Path directory,
-      RecoveryGate gate)
+      RecoveryGate gate,
+      @Nullable MemberFile memberFile)
       throws IOException {
     return new CommitLogNode(
-        topology, nodeName, credentials, directory, gate, SNAPSHOT_INTERVAL_BYTES);
+        topology, nodeName, credentials, directory, gate, memberFile, SNAPSHOT_INTERVAL_BYTES);
   }
 
   CommitLogNode(
@@ -102,6 +103,7 @@ public final class CommitLogNode implements AutoCloseable {
       Credentials credentials,
       Path directory,
       RecoveryGate gate,
+      @Nullable MemberFile memberFile,
       long snapshotIntervalBytes)
       throws IOException {
     this.directory = directory;
@@ -117,6 +119,8 @@ public final class CommitLogNode implements AutoCloseable {
       Transport transport = new Transport(credentials, EVENT_LOOP_COUNT);
       closers.push(transport::close);
       MemberPeers peers = new MemberPeers(topology, transport);
+      List<Topology.Node> recordedNodes = memberFile == null ? List.of() : memberFile.readNodes();
+      recordedNodes.forEach(peers::putAddressIfAbsent);
       MemberDirectory members = new MemberDirectory(topology.getNode(nodeName), peers, node);
       RocksKeyValueStore store =
           ArchiveStores.open(LogDirectory.getArchive(directory), this::stopOnFailure);
@@ -204,7 +208,13 @@ public final class CommitLogNode implements AutoCloseable {
       closers.push(
           Thread.ofPlatform().daemon().name("space-reclaimer").start(reclaimer)::interrupt);
       Thread recovery =
-          Thread.startVirtualThread(new Recovery(members, gate, member, this::stopAsForeign));
+          Thread.startVirtualThread(
+              () -> {
+                new Recovery(members, gate, member, recordedNodes, this::stopAsForeign).run();
+                if (memberFile != null) {
+                  memberFile.recordMembers(members);
+                }
+              });
       closers.push(
           () -> {
             recovery.interrupt();

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.google.common.collect.Sets;
 import io.docfed.commitlog.protocol.MemberChange;
+import io.docfed.commitlog.protocol.MemberList;
 import io.docfed.commitlog.protocol.Membership;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -20,9 +21,8 @@ record MemberChanger(NodeImpl node, MemberDirectory directory) {
   void changeMembers(ServerCall call) {
     MemberChange change = MemberChange.decode(call.getPayload());
     Set<String> target = change.target().membership().voters();
-    MemberDirectory.Version current = directory.getVersion();
-    if (current.membership().isChanging()
-        || current.entry().getId().getIndex() > node.getLastAppliedLogIndex()) {
+    MemberList current = directory.findCommittedMembers();
+    if (current == null) {
       throw new DocfedException(
           ErrorCode.COMMIT_LOG_UNAVAILABLE, "a change of the members is committing");
     }

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The membership in this member's Raft log, and the addresses of the others. Thread-safe.
  *
- * <p>Addresses are not stored. Of any two members, the one that joined later has the other in its
- * cluster file, and tells it its own address.
+ * <p>The log stores no addresses. Of any two members, the one that joined later has the other in
+ * its cluster file or its {@link MemberFile}, and tells it its own address.
  */
 final class MemberDirectory {
   static final Duration EXCHANGE_INTERVAL = Duration.ofSeconds(2);
@@ -70,6 +70,15 @@ final class MemberDirectory {
 
   Membership getMembership() {
     return getVersion().membership();
+  }
+
+  /** Returns null while a change of the members is in progress, or not yet applied here. */
+  @Nullable MemberList findCommittedMembers() {
+    Version current = getVersion();
+    return current.membership().isChanging()
+            || current.entry().getId().getIndex() > node.getLastAppliedLogIndex()
+        ? null
+        : peers.createList(current.membership());
   }
 
   boolean isMember() {

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.raft;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.LogPosition;
@@ -9,6 +10,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.Topology;
 import io.docfed.rpc.TrafficClass;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -41,6 +44,10 @@ final class Recovery implements Runnable {
   private final RecoveryProtocol protocol;
   private final RecoveryGate gate;
   private final LogMember member;
+
+  /** The members in the {@link MemberFile}, or none. */
+  private final Set<String> recordedNames;
+
   private final Consumer<Set<String>> foreignListener;
 
   /** The count of voters in the newest membership that a round has found. */
@@ -51,11 +58,13 @@ final class Recovery implements Runnable {
       MemberDirectory directory,
       RecoveryGate gate,
       LogMember member,
+      List<Topology.Node> recordedNodes,
       Consumer<Set<String>> foreignListener) {
     this.directory = directory;
     protocol = new RecoveryProtocol(directory.getOwnName(), gate);
     this.gate = gate;
     this.member = member;
+    recordedNames = Set.copyOf(Lists.transform(recordedNodes, Topology.Node::name));
     this.foreignListener = foreignListener;
   }
 
@@ -98,6 +107,14 @@ final class Recovery implements Runnable {
           .collect(Collectors.joining("; ", "it needs an answer from more members: ", ""));
     }
     Membership membership = RecoveryProtocol.selectMembership(own, states);
+    if (!recordedNames.isEmpty()
+        && !recordedNames.equals(membership.voters())
+        && !history.isNewlyRestored()
+        && RecoveryProtocol.isNewLog(own, states)) {
+      return ("it would begin a new log, but the cluster's has the members %s: start them, or, if all"
+              + " their data is lost, delete the file log-members and restart this node")
+          .formatted(new TreeSet<>(recordedNames));
+    }
     voterCount = membership.voters().size();
     String problem = compareHistories(history, answers);
     if (!problem.isEmpty()) {

@@ -66,7 +66,7 @@ public final class RecoveryProtocol {
     Set<String> others = Sets.difference(membership.listNames(), Set.of(ownName));
     if (answers.keySet().containsAll(others)) {
       // The members of a new log must agree on who they are.
-      boolean isNew = isEmpty(own) && answers.values().stream().allMatch(RecoveryProtocol::isEmpty);
+      boolean isNew = isNewLog(own, answers);
       return Sets.filter(
           others,
           name -> isNew && !requireNonNull(answers.get(name)).membership().equals(membership));
@@ -75,6 +75,11 @@ public final class RecoveryProtocol {
     return membership.intersectsEveryMajority(joined::contains)
         ? Set.of()
         : Sets.difference(others, joined);
+  }
+
+  /** Returns whether no answer has a Raft entry. */
+  static boolean isNewLog(Answer own, Map<String, Answer> answers) {
+    return isEmpty(own) && answers.values().stream().allMatch(RecoveryProtocol::isEmpty);
   }
 
   private static boolean isEmpty(Answer answer) {

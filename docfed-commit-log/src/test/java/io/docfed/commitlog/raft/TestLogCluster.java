@@ -120,6 +120,7 @@ final class TestLogCluster implements AutoCloseable {
             CREDENTIALS,
             getDirectory(index),
             gate,
+            null,
             snapshotIntervalBytes);
   }
 
