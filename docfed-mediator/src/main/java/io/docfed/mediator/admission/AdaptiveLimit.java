@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * whether throughput increases. Once it does not, it halves the limit until throughput decreases,
  * which also reverts a doubling caused by measurement noise.
  */
-final class AdaptiveLimit {
+final class AdaptiveLimit implements SlotLimit {
   private static final long MIN_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Doubling gains 1.6 or more if requests wait for sources, and a little from batching if not. */
@@ -63,17 +63,19 @@ final class AdaptiveLimit {
     windowStartNanos = nowNanos;
   }
 
-  int getLimit() {
+  @Override
+  public int getLimit() {
     return limit;
   }
 
-  /** Returns whether a higher limit is known not to raise throughput. */
-  boolean isExhausted() {
+  @Override
+  public boolean isExhausted() {
     return isExhausted || limit == maxLimit;
   }
 
   /** A window spans two turnovers of the slots, so that it shows the effect of the limit. */
-  void recordCompletion(int runningCount, boolean hasWaiters, long nowNanos) {
+  @Override
+  public void recordCompletion(int runningCount, boolean hasWaiters, long nowNanos) {
     if (minLimit == maxLimit) {
       return;
     }

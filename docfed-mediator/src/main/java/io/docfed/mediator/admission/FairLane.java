@@ -59,34 +59,53 @@ final class FairLane {
   }
 
   private final Capacity capacity;
-  private final AdaptiveLimit slots;
+  private final SlotLimit slots;
   private final BooleanSupplier hasStalledPeer;
   private final LongSupplier nanoClock;
   private final OverloadDetector detector;
   private final Set<Claim> runningClaims = new LinkedHashSet<>();
   private final SequencedMap<String, SequencedSet<Claim>> queuesByUser = new LinkedHashMap<>();
   private long meanTurnNanos;
+  private long arrivalCount;
+  private long turnCount;
+  private long totalTurnNanos;
   private long leaseCheckNanos;
   private int overdueCount;
   private int queueLength;
   private boolean isOverloaded;
 
   FairLane(Capacity capacity, BooleanSupplier hasStalledPeer, LongSupplier nanoClock) {
+    this(capacity, null, hasStalledPeer, nanoClock);
+  }
+
+  /**
+   * @param queryLane the lane for which this one gives up slots, by an {@link AmendmentLimit}. It
+   *     is locked while this one is
+   */
+  FairLane(
+      Capacity capacity,
+      @Nullable FairLane queryLane,
+      BooleanSupplier hasStalledPeer,
+      LongSupplier nanoClock) {
     this.capacity = capacity;
     this.hasStalledPeer = hasStalledPeer;
     this.nanoClock = nanoClock;
     leaseCheckNanos = nanoClock.getAsLong();
     slots =
-        new AdaptiveLimit(
-            capacity.minSlotCount(),
-            capacity.maxSlotCount(),
-            SCHEDULER::getQueuedVirtualThreadCount,
-            leaseCheckNanos);
+        queryLane != null
+            ? new AmendmentLimit(
+                capacity.maxSlotCount(), this::getTotals, queryLane::getTotals, leaseCheckNanos)
+            : new AdaptiveLimit(
+                capacity.minSlotCount(),
+                capacity.maxSlotCount(),
+                SCHEDULER::getQueuedVirtualThreadCount,
+                leaseCheckNanos);
     detector = new OverloadDetector(capacity.minSlotCount(), hasStalledPeer, leaseCheckNanos);
   }
 
   /** Claims a slot for a request that enters the lane, or returns null if it must be refused. */
   synchronized @Nullable Claim tryClaim(String user, long maxDelayNanos) {
+    arrivalCount++;
     dispatch();
     if (queueLength > 0 && isDelayTooLong(user, maxDelayNanos)) {
       detector.recordRefusal(nanoClock.getAsLong());
@@ -117,6 +136,10 @@ final class FairLane {
       queueLength++;
     }
     return claim;
+  }
+
+  private synchronized LaneTotals getTotals() {
+    return new LaneTotals(arrivalCount, turnCount, totalTurnNanos);
   }
 
   synchronized int getRunningCount() {
@@ -157,6 +180,9 @@ final class FairLane {
   }
 
   private void expireLeases(long nowNanos) {
+    if (!slots.allowsLeaseExpiry(nowNanos)) {
+      return;
+    }
     long leaseNanos = hasStalledPeer.getAsBoolean() ? LEASE_CHECK_NANOS : LEASE_NANOS;
     Iterator<Claim> claims = runningClaims.iterator();
     while (claims.hasNext() && overdueCount < capacity.maxOverdueCount()) {
@@ -284,6 +310,8 @@ final class FairLane {
     }
 
     private void recordCompletion() {
+      turnCount++;
+      totalTurnNanos += nanoClock.getAsLong() - grantNanos;
       detector.recordCompletion();
       slots.recordCompletion(runningClaims.size(), queueLength > 0, nanoClock.getAsLong());
     }

@@ -42,10 +42,18 @@ enum Level {
 
   static Map<Level, FairLane> createLanes(
       AdmissionLimits limits, BooleanSupplier hasStalledPeer, LongSupplier nanoClock) {
+    FairLane interactive = new FairLane(INTERACTIVE.getCapacity(limits), hasStalledPeer, nanoClock);
     return Maps.immutableEnumMap(
         Maps.toMap(
             List.of(values()),
-            level -> new FairLane(level.getCapacity(limits), hasStalledPeer, nanoClock)));
+            level ->
+                level == INTERACTIVE
+                    ? interactive
+                    : new FairLane(
+                        level.getCapacity(limits),
+                        level == AMENDMENT ? interactive : null,
+                        hasStalledPeer,
+                        nanoClock)));
   }
 
   private FairLane.Capacity getCapacity(AdmissionLimits limits) {
