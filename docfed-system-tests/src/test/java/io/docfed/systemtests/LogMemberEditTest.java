@@ -73,6 +73,7 @@ class LogMemberEditTest {
         file,
         Files.readString(file)
             .replaceFirst(
-                "commit-log-" + number + "(:.*127.0.0.1:)\\d+", "commit-log-" + newNumber + "$1" + port));
+                "commit-log-" + number + "(:.*127.0.0.1:)\\d+",
+                "commit-log-" + newNumber + "$1" + port));
   }
 }

@@ -102,6 +102,18 @@ public final class FederatedSearch implements DocumentSearch {
     return IdList.unionAll(matches);
   }
 
+  /** Like {@link #filter}, in one window, for a few ids that are known to have a header. */
+  public IdList filterCandidates(Condition condition, IdList ids) {
+    if (ids.isEmpty()) {
+      return ids;
+    }
+    context.bindJoin().getLocator().retain(IdList.EMPTY);
+    Search search =
+        Search.create(Condition.allOf(List.of(condition, new Condition.IdIn(ids))), false, context);
+    IdList matches = search.root().filter(ids.within(search.range()));
+    return matches.subtract(search.findUncertainIds(matches));
+  }
+
   /** Returns the ids that have a header, ignoring the row filter. */
   public IdList filterExisting(IdList ids) {
     IdList existingIds =

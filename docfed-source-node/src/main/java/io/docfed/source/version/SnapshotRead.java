@@ -61,11 +61,19 @@ final class SnapshotRead {
         return stored;
       }
       if (!isTruncated(find, stored, find.limit(), concurrentlyChangedIds)
-          && find.order().field() == null) {
+          && endsWithOrderValue(find)) {
         return patchFind(find, stored, concurrentlyChangedIds);
       }
     }
     return findWithChanges(find);
+  }
+
+  /** Returns whether {@link #patchFind} can order the store's own result. */
+  private static boolean endsWithOrderValue(Subquery.Find find) {
+    Field field = find.order().field();
+    return field == null
+        || (!find.outputs().isEmpty()
+            && find.outputs().getLast().equals(new Output.HeaderValue(field)));
   }
 
   private FindResult findWithChanges(Subquery.Find find) {

@@ -34,6 +34,12 @@ final class FieldOrderRace {
 
   private static final int MAX_FIRST_WINDOW_SIZE = 4096;
 
+  /** The pass rate of a window with fewer matches is too uncertain to plan by. */
+  private static final int MIN_OBSERVED_MATCH_COUNT = 3;
+
+  /** A window is sized for this many times the matches that are missing. */
+  private static final double WINDOW_MARGIN = 1.5;
+
   private final PagedSearch view;
   private final SourceSearch sources;
   private final Condition restriction;
@@ -72,10 +78,10 @@ final class FieldOrderRace {
    *     fill the page
    */
   List<Scan.Position> findPage(double passRate, Supplier<Listing> listingFactory) {
-    double expectedWindowSize = 1.5 * limit / passRate;
+    double expectedWindowSize = WINDOW_MARGIN * limit / passRate;
     long windowSize = (long) Math.max(limit, Math.min(expectedWindowSize, MAX_FIRST_WINDOW_SIZE));
     if (windowSize >= (long) expectedWindowSize) {
-      if (walkWindow(windowSize)) {
+      if (walkWindow(windowSize) || walkByObservedRate(windowSize, passRate, listingFactory)) {
         return walkedMatches;
       }
       windowSize *= GROWTH_FACTOR;
@@ -99,6 +105,24 @@ final class FieldOrderRace {
         return walkedMatches;
       }
     }
+  }
+
+  /**
+   * After a first window of windowSize, walks one more that should complete the page, unless
+   * listing looks cheaper at the pass rate that the first has shown. Returns whether the page is
+   * complete.
+   */
+  private boolean walkByObservedRate(
+      long windowSize, double estimatedRate, Supplier<Listing> listingFactory) {
+    if (walkedMatches.size() < MIN_OBSERVED_MATCH_COUNT) {
+      return false;
+    }
+    double observedRate = (double) walkedMatches.size() / windowSize;
+    double neededCount = WINDOW_MARGIN * (limit - walkedMatches.size()) / observedRate;
+    return (neededCount <= windowSize
+            || neededCount * LISTED_IDS_PER_CANDIDATE
+                < listingFactory.get().expectedCount() * observedRate / estimatedRate)
+        && walkWindow(Math.max(limit, (long) neededCount));
   }
 
   /** Returns the first of the ids that the view matches, after those that were walked. */

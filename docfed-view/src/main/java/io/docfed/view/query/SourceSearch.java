@@ -5,6 +5,7 @@ import io.docfed.mediator.read.Scan;
 import io.docfed.mediator.search.DocumentSearch;
 import io.docfed.mediator.search.FederatedSearch;
 import io.docfed.mediator.search.MatchStream;
+import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.Order;
 import io.docfed.planner.rewrite.Condition;
 import java.util.List;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The federated path for a condition. */
 final class SourceSearch implements PagedSearch {
+  private static final int MAX_SINGLE_ROUND_IDS = 8192;
+
   private final FederatedSearch sources;
   private final Condition condition;
   private final boolean checksExistence;
@@ -27,6 +30,14 @@ final class SourceSearch implements PagedSearch {
   public List<Scan.Position> findPage(
       Condition restriction, Order order, Scan.@Nullable Position after, int limit) {
     return sources.findMatches(createRequest(restriction, order, after, limit)).next(limit, limit);
+  }
+
+  /** Unlike a page, this needs every match, so windows of a few ids would only add rounds. */
+  @Override
+  public IdList filter(IdList ids) {
+    return checksExistence || ids.size() > MAX_SINGLE_ROUND_IDS
+        ? PagedSearch.super.filter(ids)
+        : sources.filterCandidates(condition, ids);
   }
 
   MatchStream openStream(Condition restriction) {
