@@ -55,6 +55,7 @@ final class DocumentUpdate {
   private final MaterializedView view;
   private final DocumentId id;
   private final long commitNumber;
+  private final boolean isCaptured;
   private final Kind kind;
 
   private final Map<ItemKey, RowChange> itemChanges = new LinkedHashMap<>();
@@ -71,14 +72,15 @@ final class DocumentUpdate {
       Federation federation,
       MaterializedView view,
       DocumentId id,
-      long commitNumber,
+      Commit commit,
       Kind kind,
       boolean mayOmitHeader) {
     this.federation = federation;
     this.mayOmitHeader = mayOmitHeader;
     this.view = view;
     this.id = id;
-    this.commitNumber = commitNumber;
+    commitNumber = commit.getNumber();
+    isCaptured = !(commit instanceof Commit.Transaction);
     this.kind = kind;
 
     aggregateDeltas =
@@ -87,6 +89,10 @@ final class DocumentUpdate {
 
   DocumentId getId() {
     return id;
+  }
+
+  long getCommitNumber() {
+    return commitNumber;
   }
 
   void addChanges(Source source, List<RowChange> changes) {
@@ -109,11 +115,16 @@ final class DocumentUpdate {
     }
   }
 
-  /** Independent owners may hold one key at once, of which a view stores only one row. */
+  /**
+   * Independent owners may hold one key at once, of which a view stores only one row. A mirror has
+   * items only with their header, and an id that two mirrors hold cannot be amended.
+   */
   private boolean mayHaveDuplicate(Source source, Fragment fragment, RowChange change) {
+    List<Source> sources = fragment.isHeader() ? List.of() : federation.getGroup(fragment).sources();
     return fragment.isHeader()
-        ? change.after() == null && !federation.listOtherPartitions(source).isEmpty()
-        : ViewSelector.mayShareKeys(federation.getGroup(fragment).sources(), fragment);
+        ? isCaptured && change.after() == null && !federation.listOtherPartitions(source).isEmpty()
+        : !ViewSelector.isExclusive(sources, fragment)
+            && ViewSelector.mayShareKeys(sources, fragment);
   }
 
   private void testFilter(RowChange change) {
@@ -152,6 +163,10 @@ final class DocumentUpdate {
    */
   boolean needsFetch() {
     return needsFetch || kind == Kind.LARGE_CHANGE;
+  }
+
+  int countItemChanges() {
+    return itemChanges.size();
   }
 
   boolean isCreation() {

@@ -25,7 +25,7 @@ final class DocumentUpdates {
 
   DocumentUpdate createUpdate(
       MaterializedView view, DocumentId id, Commit commit, DocumentUpdate.Kind kind) {
-    return new DocumentUpdate(federation, view, id, commit.getNumber(), kind, hasLiveSource);
+    return new DocumentUpdate(federation, view, id, commit, kind, hasLiveSource);
   }
 
   void addChange(DocumentUpdate update, ShardChange change) {

@@ -28,16 +28,10 @@ public final class HeaderWriteTracker {
   private static final int MAX_RANGE_COUNT = 512;
 
   private final HeaderBounds emptyBounds;
-  private final Set<String> liveShardNames;
   private final Map<IdRange, HeaderWrites> writesByRange = new ConcurrentHashMap<>();
 
   public HeaderWriteTracker(Federation federation) {
     emptyBounds = HeaderBounds.createEmpty(federation.getSchema().getHeader().getDeclaredFields());
-    liveShardNames =
-        federation.getShards().stream()
-            .filter(shard -> shard.source().isLive())
-            .map(Shard::getName)
-            .collect(Collectors.toUnmodifiableSet());
   }
 
   /** The first call for a range starts to track it. */
@@ -84,13 +78,13 @@ public final class HeaderWriteTracker {
     HeaderBounds bounds = known;
     for (Commit.Amendment amendment : commit.amendments()) {
       if (bounds != null && range.contains(amendment.documentId())) {
-        bounds = amendment.isChunked() ? null : tryAddChanges(bounds, amendment.changes());
+        bounds = amendment.isChunked() ? null : tryAddChanges(bounds, amendment.changes(), commit instanceof Commit.Capture);
       }
     }
     return bounds;
   }
 
-  private @Nullable HeaderBounds tryAddChanges(HeaderBounds known, Iterable<ShardChange> changes) {
+  private @Nullable HeaderBounds tryAddChanges(HeaderBounds known, Iterable<ShardChange> changes, boolean isCaptured) {
     HeaderBounds bounds = known;
     for (ShardChange change : changes) {
       for (RowChange row : change.change().rows()) {
@@ -100,7 +94,7 @@ public final class HeaderWriteTracker {
         }
         if (after != null) {
           bounds = bounds.addHeader(after);
-        } else if (liveShardNames.contains(change.shardName())) {
+        } else if (isCaptured) {
           // Another owner may hold a header with the same id, which becomes the visible one.
           return null;
         }

@@ -53,8 +53,7 @@ final class SliceWriter {
   /** False if a source may hold items of a document from before its creation. */
   private final boolean creationListsAllRows;
 
-  /** The last commit to each open gap's document. A fetch at an older snapshot is outdated. */
-  private final Map<DocumentId, Long> lastCommitsByGap = new HashMap<>();
+  private final Map<DocumentId, GapUpdates> updatesByGap = new HashMap<>();
 
   /** The commit at which each document may have left the filter, oldest first. */
   private final Map<DocumentId, Long> evictionCandidates = new LinkedHashMap<>();
@@ -69,7 +68,7 @@ final class SliceWriter {
     view = slice.getView();
     creationListsAllRows = !ViewFingerprints.mayReadOrphanRows(federation, view);
     SliceState state = slice.getState();
-    state.openGaps().keySet().forEach(id -> lastCommitsByGap.put(id, state.position().number()));
+    state.openGaps().keySet().forEach(id -> updatesByGap.put(id, new GapUpdates(state.position().number())));
   }
 
   Slice getSlice() {
@@ -104,7 +103,7 @@ final class SliceWriter {
     // The store must lack the document of an open gap, which an earlier one with its id has left.
     if (staged != null
         && !stagedIds.isEmpty()
-        && lastCommitsByGap.keySet().stream().noneMatch(stagedIds::contains)) {
+        && updatesByGap.keySet().stream().noneMatch(stagedIds::contains)) {
       flushBatch(previous);
       if (slice.tryAttachImport(staged, imported.position(), gaps)) {
         return;
@@ -126,8 +125,11 @@ final class SliceWriter {
   private List<SliceState.Gap> openGaps(IdList ids, long number) {
     List<SliceState.Gap> gaps = new ArrayList<>();
     for (DocumentId id : ids) {
-      if (lastCommitsByGap.replace(id, number) == null) {
+      GapUpdates open = updatesByGap.get(id);
+      if (open == null) {
         gaps.add(openGap(id, number));
+      } else {
+        open.requireFetchAt(number);
       }
     }
     return gaps;
@@ -143,7 +145,9 @@ final class SliceWriter {
     List<DocumentId> deletedIds = new ArrayList<>();
     for (DocumentUpdate update : updates) {
       DocumentId id = update.getId();
-      if (lastCommitsByGap.replace(id, number) != null) {
+      GapUpdates open = updatesByGap.get(id);
+      if (open != null) {
+        open.addUpdate(update);
         continue;
       }
       Row header = batchHeaders.containsKey(id) ? batchHeaders.get(id) : readHeader(id);
@@ -180,14 +184,18 @@ final class SliceWriter {
     List<RowChange> changes = update.listChanges(storedHeader);
     batchHeaders.put(id, requireNonNull(changes.getLast().after()));
     if (update.mayStopMatchingFilter()) {
-      evictionCandidates.remove(id);
-      evictionCandidates.put(id, number);
+      addEvictionCandidate(id, number);
     }
     return new DocumentChange(id, changes);
   }
 
+  private void addEvictionCandidate(DocumentId id, long number) {
+    evictionCandidates.remove(id);
+    evictionCandidates.put(id, number);
+  }
+
   private SliceState.Gap openGap(DocumentId id, long number) {
-    lastCommitsByGap.put(id, number);
+    updatesByGap.put(id, new GapUpdates(number));
     return new SliceState.Gap(id, SliceState.toVersion(number), SliceState.Gap.OPEN);
   }
 
@@ -199,7 +207,7 @@ final class SliceWriter {
   }
 
   /**
-   * Closes the gaps whose documents have not changed since they were fetched.
+   * Closes the gaps whose documents are known up to the slice's position.
    *
    * @param documents those of {@code ids} that belong in the view at {@code snapshot}
    */
@@ -210,15 +218,22 @@ final class SliceWriter {
     List<SliceState.Gap> closed = new ArrayList<>();
     for (DocumentId id : ids) {
       SliceState.Gap gap = state.openGaps().get(id);
-      if (version >= 0
-          && gap != null
-          && requireNonNull(lastCommitsByGap.get(id)) <= snapshot.number()
-          && snapshot.getLastCommit(IdRange.closed(id, id)) <= state.position().number()) {
-        Document document = documents.get(id);
-        if (document != null) {
-          parts.addAll(splitChanges(id, listInserts(document)));
+      if (version < 0
+          || gap == null
+          || snapshot.getLastCommit(IdRange.closed(id, id)) > state.position().number()) {
+        continue;
+      }
+      GapUpdates updates = requireNonNull(updatesByGap.get(id));
+      Document document = documents.get(id);
+      List<RowChange> inserts =
+          updates.applyUpdates(
+              id, document == null ? List.of() : listInserts(document), snapshot.number());
+      if (inserts != null) {
+        parts.addAll(splitChanges(id, inserts));
+        if (updates.findLastRemoval() > snapshot.number()) {
+          addEvictionCandidate(id, state.position().number());
         }
-        lastCommitsByGap.remove(id);
+        updatesByGap.remove(id);
         closed.add(new SliceState.Gap(id, gap.start(), version));
       }
     }

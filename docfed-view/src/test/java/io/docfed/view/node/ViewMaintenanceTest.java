@@ -2,6 +2,7 @@ package io.docfed.view.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -142,6 +143,32 @@ class ViewMaintenanceTest extends ViewFixture {
     try (ViewRead read = host.read(future, Deadline.createUnlimited())) {
       assertThat(read.uncoveredRanges()).containsExactly(IdRange.ALL);
     }
+  }
+
+  @Test
+  void gapClosesAlthoughItsDocumentChangesDuringEveryFetch() throws IOException {
+    ViewHost host = startWithOneOrder();
+    AtomicInteger changeCount = new AtomicInteger();
+    sources.isRefused =
+        _ -> {
+          long number =
+              sources.amendDocument(
+                  ID,
+                  Orders.createOrder(
+                      ID, "N", Orders.createItems(1 + changeCount.incrementAndGet() % 5, "REFUND")));
+          // A read waits until the slices have applied the commit.
+          host.read(
+                  new ViewReader.Request(
+                      "refunds", host.getFingerprint("refunds"), number, number, IdRange.ALL),
+                  Deadline.createUnlimited())
+              .close();
+          return false;
+        };
+
+    sources.amendDocument(ID, Orders.createOrder(ID, "N", Orders.createItems(1, "REFUND")));
+
+    waitUntil(() -> checkRead(host, "refunds", sources.readSnapshot().number()).isComplete());
+    assertThat(changeCount).hasPositiveValue();
   }
 
   @Test
