@@ -81,6 +81,19 @@ prepare_opensearch() {
   fi
 }
 
+prepare_peers() {
+  build_peer_driver
+  install_conda_package postgresql postgresql=18
+  if [[ ! -e $database_directory/.loaded ]]; then
+    rm -rf "$database_directory"-*
+    initialize_postgresql
+    start_postgresql
+    run_peer_driver load
+    stop_servers
+    touch "$database_directory/.loaded"
+  fi
+}
+
 install_trino() {
   install_conda_package trino trino-server=434
   install_pgbouncer

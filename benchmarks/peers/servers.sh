@@ -64,12 +64,10 @@ CREATE ROLE trino LOGIN PASSWORD '$PGPASSWORD' IN ROLE pg_read_all_data
 SQL
 }
 
-# The arguments are further options of the server.
-# shellcheck disable=SC2120
 start_postgresql() {
   set_postgresql_password
   run_postgresql_tool pg_ctl start --wait -D "$database_directory" --log "$database_directory/server.log" \
-    --options "-c port=$postgresql_port -c shared_buffers=${memory_gb}GB $*"
+    --options "-c port=$postgresql_port -c shared_buffers=${memory_gb}GB"
   postgresql_pid=$(head -1 "$database_directory/postmaster.pid")
 }
 
@@ -83,19 +81,6 @@ run_peer_driver() {
 build_peer_driver() {
   [[ -n ${is_built:-} ]] || (cd "$root" && mvn --batch-mode --quiet -DskipLint -Dmaven.test.skip -pl benchmarks/peers -am package)
   is_built=true
-}
-
-prepare_peers() {
-  build_peer_driver
-  install_conda_package postgresql postgresql=18
-  if [[ ! -e $database_directory/.loaded ]]; then
-    rm -rf "$database_directory"-*
-    initialize_postgresql
-    start_postgresql
-    run_peer_driver load
-    stop_servers
-    touch "$database_directory/.loaded"
-  fi
 }
 
 # Trino opens a connection for each split, so it reaches PostgreSQL through a pool.

@@ -1,6 +1,8 @@
-"""Prints the cores that each kind of thread of a local cluster and its PostgreSQL server has used in an interval.
+"""Prints the cores that each kind of thread of a local cluster and its PostgreSQL servers has used.
 
-Usage: measure.py CLUSTER_DIRECTORY POSTMASTER_PID SECONDS [LINE_COUNT]
+Both have their files under DIRECTORY.
+
+Usage: measure.py DIRECTORY SECONDS [LINE_COUNT]
 """
 
 import collections
@@ -16,21 +18,21 @@ def read_fields(stat_file):
     return text[text.index("(") + 1 : text.rindex(")")], text[text.rindex(")") + 2 :].split()
 
 
-def classify_process(process, cluster_directory, postmaster_pid):
+def classify_process(process, directory):
     arguments = (process / "cmdline").read_text().split("\0")
-    if read_fields(process / "stat")[1][1] == postmaster_pid:
+    if arguments[0].startswith("postgres:") and (process / "cwd").resolve().is_relative_to(directory):
         return "walsender" if "walsender" in arguments[0] else "postgres"
-    if not any(argument.startswith(cluster_directory) for argument in arguments) or "java" not in arguments[0]:
+    if not any(argument.startswith(directory) for argument in arguments) or "java" not in arguments[0]:
         return None
     return re.sub(r"-\d+", "", arguments[arguments.index("--name") + 1]) if "--name" in arguments else "driver"
 
 
-def read_ticks(cluster_directory, postmaster_pid):
+def read_ticks(directory):
     """Returns the ticks of each thread, by its process kind, its name without numbers, and its id."""
     ticks = {}
     for process in Path("/proc").glob("[0-9]*"):
         try:
-            kind = classify_process(process, cluster_directory, postmaster_pid)
+            kind = classify_process(process, directory)
             for task in (process / "task").iterdir() if kind else ():
                 name, fields = read_fields(task / "stat")
                 ticks[kind, re.sub(r"[-# ]*\d+", "", name), task.name] = int(fields[11]) + int(fields[12])
@@ -39,11 +41,11 @@ def read_ticks(cluster_directory, postmaster_pid):
     return ticks
 
 
-def main(cluster_directory, postmaster_pid, seconds, line_count="8"):
-    before = read_ticks(cluster_directory, postmaster_pid)
+def main(directory, seconds, line_count="8"):
+    before = read_ticks(directory)
     start = time.monotonic()
     time.sleep(float(seconds))
-    after = read_ticks(cluster_directory, postmaster_pid)
+    after = read_ticks(directory)
     ticks_per_core = (time.monotonic() - start) * os.sysconf("SC_CLK_TCK")
     cores_by_kind = collections.defaultdict(collections.Counter)
     for key, count in after.items():

@@ -22,8 +22,11 @@ import java.util.stream.Stream;
  * The databases of the one PostgreSQL server: one for each source, and the postgres_fdw
  * coordinator. The central warehouse is stored in the tariff database, so that the largest table is
  * stored once.
+ *
+ * @param hasSeparateServers whether each source has a server of its own instead, on the ports after
+ *     the coordinator's in the order of {@link #SOURCE_NAMES}. There is no warehouse then
  */
-record Databases(int port) {
+record Databases(int firstPort, boolean hasSeparateServers) {
   static final String CENTRAL = "tariff";
   static final String COORDINATOR = "coordinator";
   static final List<String> PORT_NAMES =
@@ -31,7 +34,7 @@ record Databases(int port) {
   static final Map<Table, String> COLLECTION_SOURCES =
       Map.of(Table.LINE_ITEMS, "tariff", Table.INSPECTIONS, "lab", Table.PAYMENTS, "treasury");
   static final List<String> SOURCE_NAMES =
-      Stream.concat(COLLECTION_SOURCES.values().stream(), PORT_NAMES.stream()).toList();
+      Stream.concat(Stream.of("tariff", "lab", "treasury"), PORT_NAMES.stream()).toList();
 
   /** Exported by servers.sh. */
   private static final String PASSWORD_VARIABLE = "PGPASSWORD";
@@ -40,12 +43,16 @@ record Databases(int port) {
     return "port" + portCode.substring(1);
   }
 
+  int getPort(String database) {
+    return firstPort + (hasSeparateServers ? SOURCE_NAMES.indexOf(database) + 1 : 0);
+  }
+
   /** Returns the tables of a source's database. */
-  static List<Table> listTables(String database) {
+  List<Table> listTables(String database) {
     return Arrays.stream(Table.values())
         .filter(
             table ->
-                database.equals(CENTRAL)
+                (database.equals(CENTRAL) && !hasSeparateServers)
                     || (COLLECTION_SOURCES.containsKey(table)
                         ? database.equals(COLLECTION_SOURCES.get(table))
                         : PORT_NAMES.contains(database)))
@@ -70,7 +77,7 @@ record Databases(int port) {
 
   private String formatUrl(String source) {
     return "jdbc:postgresql://127.0.0.1:%d/%s?sslmode=disable&gssEncMode=disable"
-        .formatted(port, source.replace("-", ""));
+        .formatted(getPort(source.replace("-", "")), source.replace("-", ""));
   }
 
   /** Returns the databases of the sources whose names in the federation file are selected. */
@@ -111,7 +118,18 @@ record Databases(int port) {
     return mapper.writeValueAsString(federation);
   }
 
+  void createDatabase(String database) throws SQLException {
+    try (Connection connection = connect(getPort(database), "postgres");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE DATABASE " + database + " STRATEGY file_copy");
+    }
+  }
+
   Connection connect(String database) throws SQLException {
+    return connect(getPort(database), database);
+  }
+
+  private static Connection connect(int port, String database) throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:"
             + port

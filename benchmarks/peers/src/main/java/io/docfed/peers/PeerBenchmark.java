@@ -74,6 +74,9 @@ public final class PeerBenchmark implements Callable<Integer> {
       description = "The action FEDERATION attaches the databases read-only.")
   private boolean isReadOnly;
 
+  @Option(names = "--separate-servers", description = "Each source has a PostgreSQL server.")
+  private boolean hasSeparateServers;
+
   @Option(names = "--live", description = "The action FEDERATION attaches them as live sources.")
   private boolean isLive;
 
@@ -167,7 +170,7 @@ public final class PeerBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     CustomsGenerator data = new CustomsGenerator(seed, dossierCount);
-    Databases databases = new Databases(postgresqlPort);
+    Databases databases = new Databases(postgresqlPort, hasSeparateServers);
     if (action == Action.LOAD) {
       new PeerLoader(databases, data).loadAll();
       return 0;

@@ -53,23 +53,9 @@ final class PeerLoader {
             .map(database -> () -> createDatabase(database)));
     runStep("copy", listCopyTasks().stream());
     runStep("index", listIndexTasks().stream());
-    runStep(
-        "materialize",
-        Stream.of(
-            createTask(
-                Databases.CENTRAL,
-                Stream.of(
-                        List.of("ANALYZE"),
-                        MaterializedColumns.TABLE_STATEMENTS,
-                        List.of(PARTY_VIEW))
-                    .flatMap(List::stream)
-                    .toList())));
-    runStep(
-        "index the central headers",
-        Stream.concat(
-                Table.DOSSIERS.listIndexStatements().stream(),
-                MaterializedColumns.INDEX_STATEMENTS.stream())
-            .map(sql -> createTask(Databases.CENTRAL, List.of(sql))));
+    if (!databases.hasSeparateServers()) {
+      completeWarehouse();
+    }
     runStep(
         "replica identities",
         Databases.SOURCE_NAMES.stream()
@@ -77,7 +63,7 @@ final class PeerLoader {
                 database ->
                     createTask(
                         database,
-                        Databases.listTables(database).stream()
+                        databases.listTables(database).stream()
                             .map(
                                 "ALTER TABLE %1$s ALTER dossier_id SET NOT NULL, REPLICA IDENTITY USING INDEX %1$s_key"
                                     ::formatted)
@@ -100,11 +86,30 @@ final class PeerLoader {
                         List.of("SET default_statistics_target = 200", "ANALYZE " + table))));
   }
 
+  private void completeWarehouse() throws InterruptedException, ExecutionException {
+    runStep(
+        "materialize",
+        Stream.of(
+            createTask(
+                Databases.CENTRAL,
+                Stream.of(
+                        List.of("ANALYZE"),
+                        MaterializedColumns.TABLE_STATEMENTS,
+                        List.of(PARTY_VIEW))
+                    .flatMap(List::stream)
+                    .toList())));
+    runStep(
+        "index the central headers",
+        Stream.concat(
+                Table.DOSSIERS.listIndexStatements().stream(),
+                MaterializedColumns.INDEX_STATEMENTS.stream())
+            .map(sql -> createTask(Databases.CENTRAL, List.of(sql))));
+  }
+
   private void createDatabase(String database) throws SQLException {
-    databases.executeStatements(
-        "postgres", List.of("CREATE DATABASE " + database + " STRATEGY file_copy"));
+    databases.createDatabase(database);
     List<String> statements = new ArrayList<>();
-    for (Table table : Databases.listTables(database)) {
+    for (Table table : databases.listTables(database)) {
       statements.add("CREATE TABLE " + table + " (" + table.getColumnDefinitions() + ")");
       if (table == Table.PARTIES) {
         statements.add(PARTY_VIEW);
@@ -118,7 +123,7 @@ final class PeerLoader {
     List<Task> tasks = new ArrayList<>();
     for (String database : Databases.SOURCE_NAMES) {
       int portIndex = Databases.PORT_NAMES.indexOf(database);
-      for (Table table : Databases.listTables(database)) {
+      for (Table table : databases.listTables(database)) {
         int partitionCount = table == Table.LINE_ITEMS ? ITEM_PARTITION_COUNT : 1;
         for (int partition = 0; partition < partitionCount; partition++) {
           long firstId = data.getDossierCount() * partition / partitionCount + 1;
@@ -156,7 +161,7 @@ final class PeerLoader {
   private List<Task> listIndexTasks() {
     List<Task> tasks = new ArrayList<>();
     for (String database : Databases.SOURCE_NAMES) {
-      for (Table table : Databases.listTables(database)) {
+      for (Table table : databases.listTables(database)) {
         if (table == Table.DOSSIERS && database.equals(Databases.CENTRAL)) {
           continue; // It is indexed after MaterializedColumns has replaced it.
         }
@@ -181,7 +186,7 @@ final class PeerLoader {
           "CREATE SERVER "
               + source
               + " FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '"
-              + databases.port()
+              + databases.getPort(source)
               + "', dbname '"
               + source
               + "', sslmode 'disable', fetch_size '10000', async_capable 'true', parallel_commit 'true', parallel_abort 'true', fdw_tuple_cost '0.2')");
