@@ -379,11 +379,8 @@ Two testers who had written none of the code read it for ways to break a promise
 
 Random faults found none of the losses or wrong answers. Each needed a particular sequence that reading suggested, such as DDL that is undone between two checks, or a field that is dropped and added again while a node is down.
 
-Not fixed, and not among the known issues:
+Three smaller faults were fixed later: an import accepted the id of an invalid live row, a document whose id a live partition had inserted too could not be dropped, and another database URL left the old slot.
 
-- An import accepts the id of a live row that is invalid.
-- A managed document whose id a live partition has also inserted cannot be dropped until that owner removes its row.
-- `cluster apply` with another database URL leaves the old replication slot.
-- During an apply on four overloaded cores, p99 rose from 60 ms to 3 s, without a miss.
+Not fixed: during an apply on four overloaded cores, p99 rose from 60 ms to 3 s, without a miss.
 
 Not tried: network partitions of live sources, a failover with the old primary still running, PostgreSQL releases other than 15, and concurrent applies.

@@ -22,7 +22,8 @@ A comparison reads the ledger, and then the log's list from the watermark on.
 |---|---|---|
 | An attempt without an entry | lost | written again if D3 allows, else diverged |
 | An entry or a watermark that the log lacks | newer | diverged |
-| No watermark, and the log has attempts | unproven | diverged. The new watermark says so until nothing is lost |
+| A lost attempt, and no watermark of this history of the log | unproven | diverged. The new watermark says so until nothing is lost |
+| A prepared transaction of another history | [inherited](bugs/restored-log-rolls-back-amendments.md) | committed if the log has it, else diverged |
 
 ## States
 
@@ -48,6 +49,7 @@ A comparison reads the ledger, and then the log's list from the watermark on.
 | Where the log's list is | an index that the commit writes | Scanning the shard's commits: a day has 1.7 million captures of each source, and they expire |
 | What must match | the changed fields | Whole rows: a failover also loses the owner's last changes of other columns, which the amendment never wrote |
 | A field that already has the new value | an operator decides | Calling it settled infers the writer from a value |
+| A delete that reaches unmapped data | an operator decides | The owner may have added it on the promoted database, and no before-image shows that. A review found this |
 | A missing ledger | an operator decides | Writing again: a dump of only the mapped tables would redo every amendment that the owner had undone |
 | Triggers | they run again, and a second write restores the logged values | Without it, a trigger that adds to a header's total adds twice, because the logged change includes its effect |
 | What a diverged source serves | its last mirror, within `max_staleness` | Following the database except for the disputed documents would keep searches running, but a snapshot would no longer be a prefix of the owner's transactions |

@@ -48,7 +48,7 @@ public record CaptureEnvironment(
       int pageRowCount,
       int loadThreadCount,
       Executor loadExecutor) {
-    private static final int MAX_LOAD_THREADS = 8;
+    private static final int MAX_LOAD_THREADS = 16;
     private static final long HEAP_BYTES_PER_LOAD_THREAD = 200 << 20;
 
     public static Limits createDefault(Path temporaryDirectory) {

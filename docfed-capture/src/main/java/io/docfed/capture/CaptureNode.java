@@ -11,7 +11,6 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
-import io.docfed.source.capture.CaptureProvider;
 import io.docfed.source.capture.OwnerDatabase;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.node.definition.Companion;
@@ -31,6 +30,7 @@ public final class CaptureNode implements Companion.Session {
 
   private final CommitLog log;
   private final RemoteSources sources;
+  private final MirrorMonitor monitor;
   private final CaptureService service;
   private final Function<Topology, Closeable> retentionStarter;
   private Closeable retention;
@@ -40,9 +40,10 @@ public final class CaptureNode implements Companion.Session {
       Topology topology,
       Topology.Node node,
       Transport transport,
-      Path directory) {
+      Path directory,
+      EarlierDatabase earlierDatabase) {
     Source source = requireNonNull(federation.findSource(requireNonNull(node.source())));
-    OwnerDatabase database = CaptureProvider.forSource(federation.getSchema(), source);
+    OwnerDatabase database = earlierDatabase.advanceTo(federation, source);
 
     log = CommitLogs.connectAsFollower(federation, topology, transport);
     sources = new RemoteSources(federation, topology, transport);
@@ -57,9 +58,14 @@ public final class CaptureNode implements Companion.Session {
             CaptureEnvironment.Limits.createDefault(directory),
             System::nanoTime,
             Deadline.createUnlimited());
+    monitor = new MirrorMonitor(federation, source, topology, transport);
     service =
         CaptureService.start(
-            environment, node.name(), topology.getReplicas(source.name(), 0).size() > 1);
+            environment,
+            node.name(),
+            topology.getReplicas(source.name(), 0).size() > 1,
+            monitor::isShardLost,
+            earlierDatabase);
     retentionStarter = current -> LogRetention.startIfNeeded(federation, current, node, transport);
     retention = retentionStarter.apply(topology);
   }
@@ -70,19 +76,22 @@ public final class CaptureNode implements Companion.Session {
    *
    * @param transport stays open until the caller has closed the result
    * @param directory holds temporary files, which are unlinked as soon as they are open
+   * @param earlierDatabase the same for all definitions that the node runs
    */
   public static Optional<CaptureNode> startIfNeeded(
       Federation federation,
       Topology topology,
       Topology.Node node,
       Transport transport,
-      Path directory) {
+      Path directory,
+      EarlierDatabase earlierDatabase) {
     boolean isNeeded =
         node.shardIndex() == 0
             && federation.listLiveSources().stream()
                 .anyMatch(source -> source.name().equals(node.source()));
     return isNeeded
-        ? Optional.of(new CaptureNode(federation, topology, node, transport, directory))
+        ? Optional.of(
+            new CaptureNode(federation, topology, node, transport, directory, earlierDatabase))
         : Optional.empty();
   }
 
@@ -106,6 +115,7 @@ public final class CaptureNode implements Companion.Session {
   public void close() throws IOException {
     retention.close();
     service.close();
+    monitor.close();
     sources.close();
     log.close();
   }

@@ -11,6 +11,7 @@ import io.docfed.source.capture.ContinuityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ public final class CaptureService implements AutoCloseable {
   private static final Duration LEASE_TIMEOUT = CaptureLease.RENEWAL_INTERVAL.multipliedBy(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration DIVERGED_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(2);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
   /** After this many failures in a row, a node lets another replica try. */
@@ -35,13 +37,24 @@ public final class CaptureService implements AutoCloseable {
   private final Thread captureThread;
   private final Thread renewalThread;
   private final Thread expiryThread;
+  private final Thread monitorThread;
+  private final BooleanSupplier isShardLost;
+  private final EarlierDatabase earlierDatabase;
+  private volatile boolean mayNeedReset;
   private final OwnerAmendments amendments;
   private volatile @Nullable CaptureLease lease;
   private CaptureStatus status;
   private @Nullable String resynchronizationReason;
   private int failureCount;
 
-  private CaptureService(CaptureEnvironment environment, String nodeName, boolean hasStandby) {
+  private CaptureService(
+      CaptureEnvironment environment,
+      String nodeName,
+      boolean hasStandby,
+      BooleanSupplier isShardLost,
+      EarlierDatabase earlierDatabase) {
+    this.isShardLost = isShardLost;
+    this.earlierDatabase = earlierDatabase;
     this.environment = environment;
     this.nodeName = nodeName;
     this.hasStandby = hasStandby;
@@ -57,15 +70,26 @@ public final class CaptureService implements AutoCloseable {
     amendments = new OwnerAmendments(environment);
     expiryThread =
         Thread.ofPlatform().daemon().name("prepared-transactions").unstarted(this::expireAttempts);
+    monitorThread = Thread.ofVirtual().name("mirror-monitor").unstarted(this::monitorMirror);
   }
 
-  /** Starts the service, which cancels the environment's lifetime when it is closed. */
+  /**
+   * Starts the service, which cancels the environment's lifetime when it is closed.
+   *
+   * @param isShardLost see {@link MirrorMonitor#isShardLost}
+   */
   public static CaptureService start(
-      CaptureEnvironment environment, String nodeName, boolean hasStandby) {
-    CaptureService service = new CaptureService(environment, nodeName, hasStandby);
+      CaptureEnvironment environment,
+      String nodeName,
+      boolean hasStandby,
+      BooleanSupplier isShardLost,
+      EarlierDatabase earlierDatabase) {
+    CaptureService service =
+        new CaptureService(environment, nodeName, hasStandby, isShardLost, earlierDatabase);
     service.captureThread.start();
     service.renewalThread.start();
     service.expiryThread.start();
+    service.monitorThread.start();
     return service;
   }
 
@@ -81,12 +105,32 @@ public final class CaptureService implements AutoCloseable {
     }
   }
 
+  /** An idle source never reads its mirror, so the session itself would not notice a loss. */
+  private void monitorMirror() {
+    while (!environment.lifetime().isExpired()) {
+      pause(MONITOR_INTERVAL);
+      CaptureLease current = lease;
+      mayNeedReset =
+          current != null
+              && current.getCheckpoint().position().length > 0
+              && isShardLost.getAsBoolean();
+    }
+  }
+
   private void runSessions() {
     while (!environment.lifetime().isExpired()) {
       try {
         CaptureLease acquired = CaptureLease.acquire(environment, awaitFreeLease(), status);
         lease = acquired;
-        runSession(acquired);
+        if (mayNeedReset && isShardLost.getAsBoolean()) {
+          LOG.warn("No replica has the mirror of {}, so it is loaded again", environment.source());
+          MirrorReset.commitReset(environment, acquired);
+          status = acquired.getStatus();
+          mayNeedReset = false;
+        } else {
+          mayNeedReset = false;
+          runSession(acquired);
+        }
       } catch (ContinuityException e) {
         LOG.warn("Source {} needs a resynchronization: {}", environment.source(), e.getMessage());
         resynchronizationReason = String.valueOf(e.getMessage());
@@ -103,12 +147,13 @@ public final class CaptureService implements AutoCloseable {
   private void runSession(CaptureLease acquired) {
     try (CaptureSession session =
         new CaptureSession(environment, acquired, amendments, resynchronizationReason)) {
-      while (!environment.lifetime().isExpired()) {
+      while (!environment.lifetime().isExpired() && !mayNeedReset) {
         session.runStep();
         if (acquired.getStatus().phase() == CaptureStatus.Phase.STREAMING
             && session.isPositionLogged()) {
           resynchronizationReason = null;
           failureCount = 0;
+          earlierDatabase.dropStream(acquired.getCheckpoint());
           status = acquired.getStatus();
         }
       }
@@ -196,7 +241,7 @@ public final class CaptureService implements AutoCloseable {
   @Override
   public void close() {
     environment.lifetime().cancel();
-    for (Thread thread : List.of(captureThread, renewalThread, expiryThread)) {
+    for (Thread thread : List.of(captureThread, renewalThread, expiryThread, monitorThread)) {
       LockSupport.unpark(thread);
       Uninterruptibles.joinUninterruptibly(thread);
     }

@@ -128,6 +128,10 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
           lease =
               CaptureLease.acquire(
                   environment, readState(environment.source()), CaptureStatus.INITIAL);
+          if (injectsFaults && random.nextInt(20) == 0) {
+            MirrorReset.commitReset(environment, lease);
+            return;
+          }
           session = new CaptureSession(environment, lease, amendments, resynchronizationReason);
         }
         if (injectsFaults && random.nextInt(10) == 0) {
@@ -441,6 +445,11 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
   }
 
   @Override
+  public long readHistoryId(Deadline deadline) {
+    return log.getCaptureLog().readHistoryId(deadline);
+  }
+
+  @Override
   public MirrorCondition readCondition(String sourceName, MirrorHead head, Deadline deadline) {
     return log.getCaptureLog().readCondition(sourceName, head, deadline);
   }
@@ -480,7 +489,7 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
   private void checkAmendments(Source source, SimulatedDatabase.Transaction last, int slot) {
     Set<String> attemptIds =
         last.preparedNames().stream()
-            .map(name -> name.substring(name.indexOf('_') + 1))
+            .map(name -> SimulatedDatabase.parseAttemptId(name))
             .collect(Collectors.toCollection(HashSet::new));
     for (CommittedPart part : committedParts) {
       if (part.source().equals(source)) {
@@ -495,7 +504,7 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
     if (!sourcesWithNewerAmendments.contains(source)) {
       assertThat(last.ledger().keySet())
           .as("the aborted attempts in the mirror of %s", source)
-          .noneMatch(name -> attemptIds.contains(name.substring(name.indexOf('_') + 1)));
+          .noneMatch(name -> attemptIds.contains(SimulatedDatabase.parseAttemptId(name)));
     }
   }
 
@@ -506,7 +515,8 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
     for (CommittedPart part : committedParts) {
       if (part.source().equals(source)
           && part.slot() == SimulatedDatabase.getSlot(position)
-          && last.preparedNames().stream().noneMatch(name -> name.endsWith(part.attemptId()))) {
+          && last.preparedNames().stream()
+              .noneMatch(name -> SimulatedDatabase.parseAttemptId(name).equals(part.attemptId()))) {
         for (RowChange row : part.change().rows()) {
           rows.compute(
               RowKey.ofChange(part.change().id(), row),

@@ -2,6 +2,7 @@ package io.docfed.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -86,7 +87,11 @@ final class SimulatedDatabase implements OwnerDatabase {
   }
 
   boolean hasCommitted(String attemptId) {
-    return preparedNames.stream().anyMatch(name -> name.endsWith(attemptId));
+    return preparedNames.stream().anyMatch(name -> parseAttemptId(name).equals(attemptId));
+  }
+
+  static String parseAttemptId(String name) {
+    return Splitter.on('_').splitToList(name).get(1);
   }
 
   List<LedgerEntry> listLedgerEntries() {

@@ -11,6 +11,7 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
@@ -89,6 +90,9 @@ final class SimulatedMirrors implements SourceClient, CaptureEnvironment.ImportT
   }
 
   private void attachLoad(Commit.Import load, String shardName) {
+    if (CaptureState.isReset(load.importId())) {
+      rowsByShard.get(shardName).clear();
+    }
     for (Document document : documentsByLoad.get(load.importId() + shardName)) {
       List<RowChange> inserts = new ArrayList<>();
       for (Fragment fragment : federation.getSchema().fragments()) {

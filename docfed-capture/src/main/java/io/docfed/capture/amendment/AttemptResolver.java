@@ -1,6 +1,9 @@
 package io.docfed.capture.amendment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.capture.CaptureEnvironment;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.model.Deadline;
@@ -11,8 +14,8 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +35,7 @@ public final class AttemptResolver {
   /** Distinguishes the cluster's transactions from those of others that amend the same tables. */
   private final String namePrefix;
 
+  private volatile @Nullable String historyId;
   private Map<String, Long> firstSeenNanosById = Map.of();
 
   AttemptResolver(CaptureEnvironment environment, Supplier<OwnerWriter> writer, long clusterId) {
@@ -40,13 +44,42 @@ public final class AttemptResolver {
     namePrefix = HexFormat.of().toHexDigits(clusterId) + "_";
   }
 
+  /** Returns the name of an attempt's ledger entry. */
   String formatName(String attemptId) {
     return namePrefix + attemptId;
   }
 
-  /** Returns the attempt of a transaction's name or a barrier's token, or null for any other. */
+  /** Only the history that has prepared a transaction knows that it has not committed. */
+  String formatTransactionName(String attemptId) {
+    return formatName(attemptId) + "_" + getHistoryId();
+  }
+
+  String getHistoryId() {
+    String known = historyId;
+    return known == null ? refreshHistoryId() : known;
+  }
+
+  @CanIgnoreReturnValue
+  private String refreshHistoryId() {
+    String current =
+        HexFormat.of()
+            .toHexDigits(
+                Long.hashCode(
+                    environment.log().getCaptureLog().readHistoryId(Deadline.after(LOG_TIMEOUT))));
+    historyId = current;
+    return current;
+  }
+
+  /**
+   * Returns the attempt of a transaction's name, an entry's name or a barrier's token, or null for
+   * any other.
+   */
   public @Nullable String parseAttemptId(String name) {
-    return name.startsWith(namePrefix) ? name.substring(namePrefix.length()) : null;
+    if (!name.startsWith(namePrefix)) {
+      return null;
+    }
+    int end = name.indexOf('_', namePrefix.length());
+    return name.substring(namePrefix.length(), end < 0 ? name.length() : end);
   }
 
   /** Returns whether the attempt has committed. If not, it never will. */
@@ -63,7 +96,7 @@ public final class AttemptResolver {
     if (registry != null) {
       registry.recordDecision(attemptId, isCommitted);
     }
-    writer.get().finishPrepared(formatName(attemptId), isCommitted);
+    writer.get().finishPrepared(formatTransactionName(attemptId), isCommitted);
     if (registry != null) {
       registry.recordFinished(attemptId);
     }
@@ -79,6 +112,8 @@ public final class AttemptResolver {
     Set<String> attemptIds = new LinkedHashSet<>(listedIds);
     if (environment.source().hasPreparedWrites() || !listedIds.isEmpty()) {
       writer.get().reset();
+      refreshHistoryId();
+      commitInheritedAttempts();
       attemptIds.addAll(listPreparedIds());
     }
     List<String> committedIds = new ArrayList<>();
@@ -113,10 +148,37 @@ public final class AttemptResolver {
         });
   }
 
+  /** Returns the attempts whose transactions this history has prepared. */
   private List<String> listPreparedIds() {
-    return writer.get().listPreparedNames().stream()
-        .map(this::parseAttemptId)
-        .filter(Objects::nonNull)
+    return listClusterNames().stream()
+        .filter(Predicate.not(this::isInherited))
+        .map(name -> requireNonNull(parseAttemptId(name)))
         .toList();
+  }
+
+  private List<String> listClusterNames() {
+    return writer.get().listPreparedNames().stream()
+        .filter(name -> name.startsWith(namePrefix))
+        .toList();
+  }
+
+  private boolean isInherited(String name) {
+    return !name.endsWith("_" + getHistoryId());
+  }
+
+  /**
+   * Returns the transactions that were prepared before a restore of the log, or by another restore
+   * of its backup. They may have been acknowledged although this log lacks them.
+   */
+  List<String> listInheritedNames() {
+    return listClusterNames().stream().filter(this::isInherited).toList();
+  }
+
+  private void commitInheritedAttempts() {
+    for (String name : listInheritedNames()) {
+      if (decideOutcome(requireNonNull(parseAttemptId(name)))) {
+        writer.get().finishPrepared(name, true);
+      }
+    }
   }
 }

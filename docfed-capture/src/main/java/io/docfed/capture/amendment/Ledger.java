@@ -26,14 +26,14 @@ final class Ledger {
    * The database holds every attempt of the log up to one.
    *
    * @param number the first commit number of that attempt, or any number if attemptId is ""
-   * @param isProven false if the ledger was missing, so that the database may hold attempts that
-   *     have no entry
+   * @param historyId that of the log whose attempts have all had an entry since, or "" if the
+   *     ledger was missing. For any other log, an attempt without an entry need not be lost
    */
-  record Watermark(long number, String attemptId, boolean isProven) {
-    private static final Watermark UNKNOWN = new Watermark(0, "", false);
+  record Watermark(long number, String attemptId, String historyId) {
+    private static final Watermark UNKNOWN = new Watermark(0, "", "");
 
     String format() {
-      return number + ":" + attemptId + ":" + isProven;
+      return number + ":" + attemptId + ":" + historyId;
     }
 
     static Watermark parse(String detail) {
@@ -41,7 +41,7 @@ final class Ledger {
       Long number = parts.size() == 3 ? Longs.tryParse(parts.getFirst()) : null;
       return number == null || number < 0
           ? UNKNOWN
-          : new Watermark(number, parts.get(1), Boolean.parseBoolean(parts.get(2)));
+          : new Watermark(number, parts.get(1), parts.get(2));
     }
   }
 
@@ -108,16 +108,16 @@ final class Ledger {
     } else if (lostAttempts.isEmpty()) {
       coveredEntries.add(entry);
       nextWatermark =
-          new Watermark(attempt.firstNumber(), attempt.attemptId(), watermark.isProven());
+          new Watermark(attempt.firstNumber(), attempt.attemptId(), watermark.historyId());
     }
   }
 
-  boolean hasWatermark() {
+  private boolean hasWatermark() {
     return watermarkEntry != null;
   }
 
   boolean isProven() {
-    return watermark.isProven();
+    return watermark.historyId().equals(names.getHistoryId());
   }
 
   /** Returns the log's attempts without an entry, in commit order. */
@@ -149,7 +149,7 @@ final class Ledger {
         new Watermark(
             nextWatermark.number(),
             nextWatermark.attemptId(),
-            watermark.isProven() || lostAttempts.isEmpty());
+            lostAttempts.isEmpty() ? names.getHistoryId() : watermark.historyId());
     return hasUnknownWatermark || (hasWatermark() && next.equals(watermark))
         ? null
         : createUpdate(coveredEntries, next, List.of());
@@ -175,7 +175,7 @@ final class Ledger {
     return createUpdate(
         List.copyOf(unknownEntries.values()),
         hasUnknownWatermark
-            ? new Watermark(Math.min(watermark.number(), headNumber), "", watermark.isProven())
+            ? new Watermark(Math.min(watermark.number(), headNumber), "", watermark.historyId())
             : watermark,
         List.of());
   }

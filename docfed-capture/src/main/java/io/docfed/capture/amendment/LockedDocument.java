@@ -201,13 +201,14 @@ final class LockedDocument implements AutoCloseable {
   }
 
   /** The log lists an attempt under a source only if it has rows there. */
-  synchronized void prepare(String name, boolean hasRows) {
+  synchronized void prepare(AttemptResolver names, String attemptId, boolean hasRows) {
     LedgerEntry entry =
-        new LedgerEntry(name, Ascii.truncate(id.toString(), MAX_DETAIL_LENGTH, "..."));
+        new LedgerEntry(
+            names.formatName(attemptId), Ascii.truncate(id.toString(), MAX_DETAIL_LENGTH, "..."));
     if (hasRows && !transaction.tryUpdateLedger(List.of(), List.of(entry))) {
       throw createConflict();
     }
-    transaction.prepare(name);
+    transaction.prepare(names.formatTransactionName(attemptId));
   }
 
   /**

@@ -11,6 +11,7 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.change.RowSelection;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
@@ -56,11 +57,29 @@ final class LostChange {
    * @throws DocfedException VERSION_CONFLICT for such a value otherwise
    */
   void writeRows(LockedDocument document, boolean overwrites) {
-    document.writeChange(rebaseChange(document, overwrites));
+    DocumentChange change = rebaseChange(document, overwrites);
+    if (!overwrites) {
+      checkDeletes(document, change);
+    }
+    document.writeChange(change);
     // The logged rows include what triggers wrote, and those triggers have now run a second time.
     DocumentChange correction = rebaseChange(document, true);
     if (!correction.rows().isEmpty()) {
       document.writeChange(correction);
+    }
+  }
+
+  /** No before-image shows whether the owner has added the unmapped data since. */
+  private void checkDeletes(LockedDocument document, DocumentChange change) {
+    List<RowChange> deletes = change.rows().stream().filter(row -> row.after() == null).toList();
+    List<UnmappedData> affected =
+        deletes.isEmpty() ? List.of() : document.listAffectedData(new DocumentChange(id, deletes));
+    for (UnmappedData data : affected) {
+      if (data.action() != UnmappedData.Action.UPDATE && data.columnDefault() == null) {
+        throw new DocfedException(
+            ErrorCode.VERSION_CONFLICT,
+            "it would delete data that no field maps: " + data.describeLocation());
+      }
     }
   }
 

@@ -94,7 +94,8 @@ public final class OwnerAmendments implements AutoCloseable {
   public void beginSession(AttemptRegistry sessionRegistry) {
     if (isLedgerMissing) {
       isLedgerMissing = false;
-      throw new ContinuityException("the table of its amendments' ids has been emptied or dropped");
+      throw new ContinuityException(
+          "its ledger has been emptied, dropped, or taken over by a copy of the cluster");
     }
     registry = sessionRegistry;
     isStreaming = true;
@@ -191,8 +192,7 @@ public final class OwnerAmendments implements AutoCloseable {
     try (LockedDocument document = open == null ? beginTransaction(id) : open.document()) {
       List<DocumentChange> stored = call.changes().stream().map(document::writeChange).toList();
       document.prepare(
-          names.formatName(attemptId),
-          stored.stream().anyMatch(change -> !change.rows().isEmpty()));
+          names, attemptId, stored.stream().anyMatch(change -> !change.rows().isEmpty()));
       return new PendingRelease(
           attemptId,
           session.addPrepared(attemptId, document.getSelection(), environment.clock().getAsLong()),

@@ -109,6 +109,11 @@ public final class Reconciler {
       }
       return false;
     }
+    if (!names.listInheritedNames().isEmpty()) {
+      throw new DivergenceException(
+          "its database has prepared transactions from before a restore of the cluster, or of a copy of it; run `docfed source reconcile %s`"
+              .formatted(environment.source()));
+    }
     while (canWrite
         && ledger.isProven()
         && writeAttempts(ledger, _ -> true, WriteMode.IF_UNCHANGED).size()
@@ -141,10 +146,10 @@ public final class Reconciler {
     }
   }
 
-  /** Returns false if the ledger is gone, so that only a new session can tell what is lost. */
+  /** Returns false if the ledger was replaced, so that only a new session can tell what is lost. */
   boolean compactLedger() {
     Ledger ledger = compareEntries(writer.get().readLedger());
-    if (!ledger.hasWatermark() && !ledger.agreesWithLog()) {
+    if (!ledger.isProven() && !ledger.agreesWithLog()) {
       return false;
     }
     Ledger.Update compaction = ledger.findCompaction();
@@ -186,7 +191,13 @@ public final class Reconciler {
         hasChanged = false;
       }
     }
-    return new Reconcile.Report(refusals, ledger.describeNewerAttempts());
+    List<String> newerLines = new ArrayList<>(ledger.describeNewerAttempts());
+    for (String name : names.listInheritedNames()) {
+      newerLines.add(
+          "the prepared transaction whose name ends in %s, which may have been acknowledged: unless a copy of this cluster is running, commit it or roll it back in the database"
+              .formatted(name));
+    }
+    return new Reconcile.Report(refusals, newerLines);
   }
 
   /**

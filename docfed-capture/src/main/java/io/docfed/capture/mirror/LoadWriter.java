@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.docfed.capture.CaptureEnvironment;
 import io.docfed.capture.batch.Batch;
 import io.docfed.commitlog.protocol.CommitRecord;
-import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
@@ -19,7 +18,6 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.LoadTasks;
-import io.docfed.source.client.LoggedLoad;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.store.BulkLoad;
 import java.util.AbstractList;
@@ -37,17 +35,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stages the first rows of an empty mirror as an import, which builds its segments directly. */
+/**
+ * Stages the first rows of an empty mirror as an import, which builds its segments directly. The
+ * log gets no copy of them, because the database has one.
+ */
 public final class LoadWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LoadWriter.class);
-
-  /** The upload is null if the replicas protect the shard's documents. */
-  private record ShardLoad(ShardImport part, LoggedLoad.@Nullable Upload upload) {}
 
   private final CaptureEnvironment environment;
   private final String importId =
       "load-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
-  private final Map<Shard, ShardLoad> loads = new ConcurrentHashMap<>();
+  private final Map<Shard, ShardImport> loads = new ConcurrentHashMap<>();
   private final List<RangeWriter> writers = new ArrayList<>();
   private final Thread renewer = Thread.ofVirtual().name("load-lease").start(this::renewLeases);
 
@@ -137,40 +135,21 @@ public final class LoadWriter {
   }
 
   private BulkLoad beginLoad(Shard shard) {
-    ShardLoad load = loads.computeIfAbsent(shard, this::beginImport);
-    BulkLoad target = load.part().beginLoad();
-    return load.upload() == null ? target : new LoggedLoad(target, load.upload());
-  }
-
-  private ShardLoad beginImport(Shard shard) {
-    ShardImport part =
-        environment.importTarget().beginImport(shard, importId, environment.lifetime());
-    return new ShardLoad(
-        part,
-        LoggedLoad.isNeeded(shard, part.getReplicaCount())
-            ? new LoggedLoad.Upload(environment.log(), importId, shard, environment.lifetime())
-            : null);
+    return loads
+        .computeIfAbsent(
+            shard,
+            _ -> environment.importTarget().beginImport(shard, importId, environment.lifetime()))
+        .beginLoad();
   }
 
   private void renewLeases() {
     try {
       while (true) {
         Thread.sleep(ShardImport.RENEWAL_INTERVAL);
-        loads.values().forEach(load -> load.part().renewLease());
-        renewLogLease();
+        loads.values().forEach(ShardImport::renewLease);
       }
     } catch (InterruptedException _) {
       // The load has ended.
-    }
-  }
-
-  private void renewLogLease() {
-    try {
-      if (loads.values().stream().anyMatch(load -> load.upload() != null)) {
-        environment.log().renewImportLease(importId, Deadline.after(ShardImport.RENEWAL_INTERVAL));
-      }
-    } catch (DocfedException _) {
-      // If the log has abandoned the import, its next chunk or its commit fails.
     }
   }
 
@@ -188,12 +167,7 @@ public final class LoadWriter {
             .reduce(IdRange::span)
             .orElse(null);
     Map<String, byte[]> manifests = new TreeMap<>();
-    loads.forEach(
-        (shard, load) -> {
-          byte[] manifest = load.part().finish();
-          manifests.put(
-              shard.getName(), load.upload() == null ? manifest : load.upload().getManifest());
-        });
+    loads.forEach((shard, load) -> manifests.put(shard.getName(), load.finish()));
     return idBounds == null ? null : new CommitRecord.Import(importId, manifests, idBounds);
   }
 
@@ -205,7 +179,7 @@ public final class LoadWriter {
       if (!isCommitted
           && !loads.isEmpty()
           && environment.log().abandonImport(importId, environment.lifetime()) == 0) {
-        loads.values().forEach(load -> load.part().discard());
+        loads.values().forEach(ShardImport::discard);
       }
     } catch (DocfedException e) {
       LOG.debug(

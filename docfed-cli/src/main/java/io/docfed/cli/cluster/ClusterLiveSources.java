@@ -63,7 +63,8 @@ record ClusterLiveSources(LocalCluster cluster) {
           .anyMatch(status -> status.state().equals("loading") && status.reason().isEmpty())) {
         deadline = Deadline.after(RECOVERY_TIMEOUT);
       }
-      if (pending.isEmpty() || deadline.isExpired()) {
+      if (pending.stream().allMatch(status -> status.state().equals("diverged"))
+          || deadline.isExpired()) {
         pending.forEach(
             status ->
                 System.err.printf(

@@ -58,6 +58,12 @@ public final class JvmOptions {
         && Integer.parseInt(heap.substring(0, heap.length() - 1)) <= MAX_SMALL_HEAP_MIB;
   }
 
+  private static boolean hasLiveSource(NodeConfig node, ClusterConfig config) {
+    return config.files() != null
+        && config.federation().listLiveSources().stream()
+            .anyMatch(source -> source.name().equals(node.node().source()));
+  }
+
   /** Returns whether so many nodes share each core that their start-up work queues for minutes. */
   static boolean isOversubscribed(int localNodeCount) {
     return localNodeCount > MAX_NODES_PER_CORE * Runtime.getRuntime().availableProcessors();
@@ -134,11 +140,15 @@ public final class JvmOptions {
             "-XX:ParallelGCThreads=" + Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
       }
     } else {
-      options.addAll(List.of("-Xmn32m", "-XX:MaxRAM=8g", "-XX:CICompilerCount=2"));
+      boolean isSerial =
+          isOversubscribed(localNodeCount) || isCrowdedPartition || hasSmallHeap(node);
+      // The threads of a live source's load would fill 32 MB a hundred times a second.
       options.addAll(
-          isOversubscribed(localNodeCount) || isCrowdedPartition || hasSmallHeap(node)
-              ? SERIAL_COLLECTOR_OPTIONS
-              : CONCURRENT_COLLECTOR_OPTIONS);
+          !isSerial && hasLiveSource(node, config)
+              ? List.of("-XX:NewSize=32m", "-XX:MaxNewSize=256m")
+              : List.of("-Xmn32m"));
+      options.addAll(List.of("-XX:MaxRAM=8g", "-XX:CICompilerCount=2"));
+      options.addAll(isSerial ? SERIAL_COLLECTOR_OPTIONS : CONCURRENT_COLLECTOR_OPTIONS);
       if (isOversubscribed(localNodeCount)) {
         // Every process compiles the same code, and the optimizing compiler is 40% of that work.
         options.add("-XX:TieredStopAtLevel=1");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import io.docfed.capture.CaptureNode;
+import io.docfed.capture.EarlierDatabase;
 import io.docfed.cli.io.CommandException;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.raft.CommitLogNode;
@@ -122,11 +123,13 @@ public final class RunningNode implements AutoCloseable {
         yield new Service(log, log::isReady, log.getFailure());
       }
       case SOURCE -> {
+        EarlierDatabase earlierDatabase = new EarlierDatabase();
         SourceHost source =
             SourceHost.start(
                 bootstrap,
                 path,
-                (definition, transport) -> startCapture(definition, node, transport, path));
+                (definition, transport) ->
+                    startCapture(definition, node, transport, path, earlierDatabase));
         yield new Service(source, source::isReady, source.getFailure());
       }
       case VIEW -> {
@@ -142,10 +145,19 @@ public final class RunningNode implements AutoCloseable {
   }
 
   private static Optional<CaptureNode> startCapture(
-      NodeDefinition definition, NodeConfig node, Transport transport, Path path) {
+      NodeDefinition definition,
+      NodeConfig node,
+      Transport transport,
+      Path path,
+      EarlierDatabase earlierDatabase) {
     Topology topology = definition.topology();
     return CaptureNode.startIfNeeded(
-        definition.federation(), topology, topology.getNode(node.getName()), transport, path);
+        definition.federation(),
+        topology,
+        topology.getNode(node.getName()),
+        transport,
+        path,
+        earlierDatabase);
   }
 
   private static MediatorSettings createMediatorSettings(ClusterConfig config, NodeConfig node) {

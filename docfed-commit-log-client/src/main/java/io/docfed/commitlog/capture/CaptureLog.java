@@ -32,6 +32,9 @@ public interface CaptureLog {
    */
   List<CommittedAttempt> readAttempts(String sourceName, long firstNumber, Deadline deadline);
 
+  /** Returns a random number that each restore of the log replaces before its first write. */
+  long readHistoryId(Deadline deadline);
+
   /** Returns the condition of a head. */
   MirrorCondition readCondition(String sourceName, MirrorHead head, Deadline deadline);
 }

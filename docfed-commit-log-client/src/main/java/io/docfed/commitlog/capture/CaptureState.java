@@ -11,6 +11,7 @@ import io.docfed.model.io.ByteWriter;
  * @param holderId that of the last one
  * @param checkpoint where capture continues. Empty at first, and opaque to the log
  * @param uploadId the holder's upload that has not committed, or ""
+ * @param resetCommit the last commit that {@link #isReset emptied} the mirror, or 0
  */
 public record CaptureState(
     long sequence,
@@ -19,21 +20,35 @@ public record CaptureState(
     byte[] checkpoint,
     CaptureStatus status,
     MirrorHead head,
-    String uploadId) {
+    String uploadId,
+    long resetCommit) {
+  public static final String RESET_PREFIX = "reset-";
+
   public static final CaptureState INITIAL =
-      new CaptureState(0, 0, 0, new byte[0], CaptureStatus.INITIAL, MirrorHead.NOT_LOADED, "");
+      new CaptureState(0, 0, 0, new byte[0], CaptureStatus.INITIAL, MirrorHead.NOT_LOADED, "", 0);
+
+  /**
+   * Returns whether an import empties its shards. It has no documents, and a replica skips all
+   * commits up to it.
+   */
+  public static boolean isReset(String importId) {
+    return importId.startsWith(RESET_PREFIX);
+  }
 
   /** Also advances the sequence number, so that no request restores the earlier freshness. */
   public CaptureState withHead(MirrorHead newHead) {
-    return new CaptureState(sequence + 1, 0, holderId, checkpoint, status, newHead, uploadId);
+    return new CaptureState(
+        sequence + 1, 0, holderId, checkpoint, status, newHead, uploadId, resetCommit);
   }
 
   public CaptureState withCheckpoint(byte[] newCheckpoint) {
-    return new CaptureState(sequence, requestId, holderId, newCheckpoint, status, head, uploadId);
+    return new CaptureState(
+        sequence, requestId, holderId, newCheckpoint, status, head, uploadId, resetCommit);
   }
 
   public CaptureState withUploadId(String newUploadId) {
-    return new CaptureState(sequence, requestId, holderId, checkpoint, status, head, newUploadId);
+    return new CaptureState(
+        sequence, requestId, holderId, checkpoint, status, head, newUploadId, resetCommit);
   }
 
   public void write(ByteWriter output) {
@@ -44,6 +59,7 @@ public record CaptureState(
     status.write(output);
     head.write(output);
     output.writeString(uploadId);
+    output.writeVarLong(resetCommit);
   }
 
   public static CaptureState read(ByteReader input) {
@@ -54,6 +70,7 @@ public record CaptureState(
         input.readByteArray(),
         CaptureStatus.read(input),
         MirrorHead.read(input),
-        input.readString());
+        input.readString(),
+        input.readVarLong());
   }
 }

@@ -46,6 +46,11 @@ record CaptureLogClient(CommitLog log, LogConnection connection) implements Capt
   }
 
   @Override
+  public long readHistoryId(Deadline deadline) {
+    return connection.query(new Query.HistoryId(), log.readSnapshot(deadline).number(), deadline);
+  }
+
+  @Override
   public MirrorCondition readCondition(String sourceName, MirrorHead head, Deadline deadline) {
     long number = head.conditionCommit();
     return number == 0

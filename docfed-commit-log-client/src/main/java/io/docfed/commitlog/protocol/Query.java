@@ -64,6 +64,7 @@ public sealed interface Query<R> {
       case 26 -> new MirrorHeadsAt(input.readVarLong());
       case 27 -> new MirrorConditionAt(input.readString(), input.readVarLong());
       case 28 -> new Attempts(input.readString(), input.readVarLong());
+      case 29 -> new HistoryId();
       case 40 -> new ExpiryProgress(input.readVarLong());
       case 41 -> new ExpiredVersion(DocumentId.read(input));
       case 42 -> new MissingValues(MissingValues.readHashes(input));
@@ -241,6 +242,19 @@ public sealed interface Query<R> {
     @Override
     public List<CommittedAttempt> readAnswer(ByteReader input) {
       return Codecs.readList(input, CommittedAttempt::read);
+    }
+  }
+
+  /** The id of the log's history since its last restore. */
+  record HistoryId() implements Query<Long> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(29);
+    }
+
+    @Override
+    public Long readAnswer(ByteReader input) {
+      return input.readVarLong();
     }
   }
 

@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.id.DocumentId;
@@ -211,7 +212,10 @@ public final class Archive {
             .listBulkCommits(id)
             .filter(number -> number <= state.expiry.number())
             .reduce(0L, Math::max);
-    return Math.max(bulkNumber, readNumber(Table.EXPIRED_VERSIONS.createKey(id)));
+    // No commit lists what had changed when a mirror was loaded again.
+    long resetNumber =
+        state.captures.values().stream().mapToLong(CaptureState::resetCommit).max().orElse(0);
+    return Longs.max(bulkNumber, resetNumber, readNumber(Table.EXPIRED_VERSIONS.createKey(id)));
   }
 
   /** Returns the last commit that is known to be at least minAgeMillis old, or an expired one. */

@@ -93,6 +93,7 @@ public final class ArchiveAnswers {
               output, archive.getCaptures().readHeads(snapshot), (_, head) -> head.write(output));
       case Query.MirrorConditionAt(String sourceName, long number) ->
           output.writeBytes(archive.getCaptures().readEncodedCondition(sourceName, number));
+      case Query.HistoryId _ -> output.writeVarLong(state.getIdentity().id());
       case Query.Attempts(String sourceName, long firstNumber) ->
           Codecs.writeList(
               output,

@@ -98,7 +98,8 @@ final class CaptureTransition {
             request.checkpoint(),
             request.status(),
             new MirrorHead(request.freshAsOf(), lastCommit, conditionCommit),
-            keepsUpload ? current.uploadId() : ""));
+            keepsUpload ? current.uploadId() : "",
+            CaptureState.isReset(committedUploadId) ? lastCommit : current.resetCommit()));
     return new Decision.Accepted(lastCommit);
   }
 

@@ -12,6 +12,7 @@ import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.admission.TemporaryDiskBudget;
 import io.docfed.mediator.admission.Ticket;
 import io.docfed.mediator.io.SpooledOutput;
+import io.docfed.mediator.live.LiveSources;
 import io.docfed.mediator.read.DefinitionChanges;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
@@ -111,6 +112,7 @@ public final class AmendmentCoordinator implements AmendmentService {
             log,
             router,
             new PageFetcher(federation, sources),
+            new PageFetcher(federation, LiveSources.allowSharedIds(sources)),
             new HeaderLocator(router.getHeaderGroups(), hint),
             new UnusedIds(federation, sources),
             new LargeWritePermits(),

@@ -58,10 +58,17 @@ final class BatchAttempt implements AutoCloseable {
   /** Returns whether the commit lost against another mediator or an import. */
   boolean run(List<PendingAmendment> waiting) {
     SourceReader reader = waiting.getFirst().takeEarlyReader();
-    if (reader == null || !reader.isValidAt(snapshot)) {
+    boolean isLiveDrop =
+        waiting.size() == 1
+            && waiting.getFirst().request.operation() instanceof AmendmentRequest.Drop
+            && !context.federation().listLiveSources().isEmpty();
+    if (reader == null || !reader.isValidAt(snapshot) || isLiveDrop) {
       reader =
           new SourceReader(
-              context, id, snapshot, Lists.transform(waiting, amendment -> amendment.request));
+              isLiveDrop ? context.forDrop() : context,
+              id,
+              snapshot,
+              Lists.transform(waiting, amendment -> amendment.request));
     }
     DocumentDraft draft;
     try {

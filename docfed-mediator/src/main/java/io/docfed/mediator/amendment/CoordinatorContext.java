@@ -17,11 +17,28 @@ record CoordinatorContext(
     CommitLog log,
     ChangeRouter router,
     PageFetcher fetcher,
+    PageFetcher dropFetcher,
     HeaderLocator locator,
     UnusedIds unusedIds,
     LargeWritePermits uploadPermits,
     TemporaryDiskBudget diskBudget,
     EarlierFederations earlierFederations) {
+  /** A drop is how an officer gives up an id that a live partition has inserted too. */
+  CoordinatorContext forDrop() {
+    return new CoordinatorContext(
+        federation,
+        writer,
+        log,
+        router,
+        dropFetcher,
+        dropFetcher,
+        locator,
+        unusedIds,
+        uploadPermits,
+        diskBudget,
+        earlierFederations);
+  }
+
   /** Returns a reader that prefetches nothing. */
   SourceReader createReader(DocumentId id, Snapshot snapshot) {
     return new SourceReader(this, id, snapshot, List.of());

@@ -16,7 +16,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Fails an amendment's reads of a mirror that is stale, or lacks a row of the document. */
-record GuardedClient(LiveSources live, SourceClient client) implements SourceClient {
+record GuardedClient(LiveSources live, SourceClient client, boolean allowsSharedIds)
+    implements SourceClient {
   @Override
   public <R> CompletableFuture<Response<R>> send(
       Shard shard, Subquery<R> subquery, CallOptions options) {
@@ -49,7 +50,9 @@ record GuardedClient(LiveSources live, SourceClient client) implements SourceCli
       for (InvalidRow row :
           live.getCondition(other, heads.getHead(other.name()), deadline).invalidRows()) {
         DocumentId id = row.key().id();
-        if (id != null && ids.contains(id) && (other.equals(source) || row.hasSharedId())) {
+        if (id != null
+            && ids.contains(id)
+            && (row.hasSharedId() ? !allowsSharedIds : other.equals(source))) {
           throw InvalidRowCheck.createError(row);
         }
       }

@@ -78,7 +78,14 @@ public final class LiveSources implements SnapshotProvider {
 
   /** Returns a client for amendments, whose reads of a mirror pass the same checks. */
   public SourceClient guardClient(SourceClient client) {
-    return sources.isEmpty() ? client : new GuardedClient(this, client);
+    return sources.isEmpty() ? client : new GuardedClient(this, client, false);
+  }
+
+  /** Returns a client that also reads a document whose id a live partition has withheld. */
+  public static SourceClient allowSharedIds(SourceClient client) {
+    return client instanceof GuardedClient guarded
+        ? new GuardedClient(guarded.live(), guarded.client(), true)
+        : client;
   }
 
   Federation getFederation() {

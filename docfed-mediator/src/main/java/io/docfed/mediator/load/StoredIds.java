@@ -1,6 +1,8 @@
 package io.docfed.mediator.load;
 
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.capture.InvalidRow;
+import io.docfed.commitlog.capture.MirrorHeads;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +42,30 @@ record StoredIds(Federation federation, SourceClient sources, CommitLog log, Dea
   @Nullable Match findAny(IdRange range) {
     BitSet allFragments = new BitSet();
     allFragments.set(0, federation.getSchema().fragmentIndexCount());
-    return findInRange(range, allFragments);
+    Match invalid = findInvalidRow(range::contains, allFragments);
+    return invalid == null ? findInRange(range, allFragments) : invalid;
+  }
+
+  /** A mirror lacks its invalid rows, although their ids are taken. */
+  private @Nullable Match findInvalidRow(Predicate<DocumentId> isImported, BitSet fragments) {
+    List<Source> probedSources =
+        federation.listLiveSources().stream()
+            .filter(source -> !listProbes(source, fragments).isEmpty())
+            .toList();
+    MirrorHeads heads =
+        probedSources.isEmpty() ? MirrorHeads.NONE : log.readHead(deadline).mirrors();
+    for (Source source : probedSources) {
+      for (InvalidRow row :
+          log.getCaptureLog()
+              .readCondition(source.name(), heads.getHead(source.name()), deadline)
+              .invalidRows()) {
+        DocumentId id = row.key().id();
+        if (id != null && isImported.test(id)) {
+          return new Match(id, source);
+        }
+      }
+    }
+    return null;
   }
 
   private @Nullable Match findInRange(IdRange range, BitSet fragments) {
@@ -61,6 +87,10 @@ record StoredIds(Federation federation, SourceClient sources, CommitLog log, Dea
     IdList allIds = IdList.unionAll(List.copyOf(idsByFragments.values()));
     BitSet fragments = new BitSet();
     idsByFragments.keySet().forEach(fragments::or);
+    Match invalid = findInvalidRow(allIds::contains, fragments);
+    if (invalid != null) {
+      return invalid;
+    }
     boolean canScanAll =
         federation.getSources().stream()
             .allMatch(source -> canScan(source) || listProbes(source, fragments).isEmpty());

@@ -10,8 +10,8 @@ import java.util.Map;
  */
 public record RetentionLimit(long number, String obstacle) {
   /**
-   * Returns the limit that one mirror's shard sets. The log must stay the second copy of what only
-   * one replica holds, and must continue from the last backup.
+   * Returns the limit that one mirror's shard sets. The log must continue from the last backup, or
+   * else from a second replica. An only replica can be loaded again from its database.
    *
    * @param positionsByReplica for each replica, a commit up to which it durably has all of the
    *     shard's, or 0 if it does not answer
@@ -23,11 +23,7 @@ public record RetentionLimit(long number, String obstacle) {
             .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
             .toList();
     boolean hasBackup = backup.shardNames().contains(shardName);
-    if (!hasBackup && replicas.size() == 1) {
-      return new RetentionLimit(
-          0, "%s has one replica and no backup; run `docfed backup`".formatted(shardName));
-    }
-    Map.Entry<String, Long> needed = replicas.get(hasBackup ? 0 : 1);
+    Map.Entry<String, Long> needed = replicas.get(hasBackup || replicas.size() == 1 ? 0 : 1);
     return hasBackup && backup.snapshot() <= needed.getValue()
         ? new RetentionLimit(
             backup.snapshot(),

@@ -10,10 +10,11 @@ class RetentionLimitTest {
   private static final LastBackup BACKUP = new LastBackup(50, Set.of("port"));
 
   @Test
-  void withoutABackupTwoReplicasMustHoldWhatExpires() {
+  void withoutABackupTwoReplicasOrTheOnlyOneMustHoldWhatExpires() {
     assertThat(RetentionLimit.computeForShard("port", Map.of("a", 90L), LastBackup.NONE).number())
-        .isZero();
-    assertThat(RetentionLimit.computeForShard("added", Map.of("a", 90L), BACKUP).number()).isZero();
+        .isEqualTo(90);
+    assertThat(RetentionLimit.computeForShard("added", Map.of("a", 90L), BACKUP).number())
+        .isEqualTo(90);
     assertThat(
             RetentionLimit.computeForShard(
                 "port", Map.of("a", 90L, "b", 70L, "c", 0L), LastBackup.NONE))

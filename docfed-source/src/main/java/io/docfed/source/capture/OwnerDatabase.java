@@ -40,6 +40,12 @@ public interface OwnerDatabase {
    */
   OwnerWriter openWriter();
 
+  /**
+   * Deletes the cluster's streams that have no reader, except that of retainedPosition. That may be
+   * a position in another database of this type.
+   */
+  default void dropIdleStreams(long clusterId, byte[] retainedPosition) {}
+
   /** Removes all that capture of this source has put into the database, and describes each step. */
   List<String> releaseResources();
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.store.postgresql.LocalPostgres;
+import io.docfed.store.postgresql.table.Sql;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Commands;
@@ -16,6 +17,7 @@ import io.docfed.systemtests.fixture.PortRange;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,7 @@ class LiveDivergenceTest {
       """
       CREATE TABLE orders (order_id bigint PRIMARY KEY, total bigint NOT NULL DEFAULT 5, status text NOT NULL DEFAULT 'new');
       CREATE TABLE tags (order_id bigint REFERENCES orders, tag text, weight int NOT NULL, PRIMARY KEY (order_id, tag));
+      CREATE TABLE attachments (order_id bigint REFERENCES orders ON DELETE CASCADE);
       CREATE FUNCTION add_weight() RETURNS trigger LANGUAGE plpgsql AS
         $$BEGIN UPDATE orders SET total = total + NEW.weight WHERE order_id = NEW.order_id; RETURN NEW; END$$;
       CREATE TRIGGER add_weight AFTER INSERT ON tags FOR EACH ROW EXECUTE FUNCTION add_weight();
@@ -156,10 +159,13 @@ class LiveDivergenceTest {
         amend(4, "{'amendment_id': 'four', 'set': {'total': 14, 'remark': 'discarded'}}");
     amend(5, "{'amendment_id': 'five', 'set': {'total': 15, 'remark': 'reapplied'}}");
     amend(5, "{'amendment_id': 'later', 'set': {'status': 'held'}}");
+    amend(6, "{'drop': true}");
     List<String> amendedRows = waitForCurrentRows();
     server.crash();
     backup.start();
-    backup.execute("postgres", "UPDATE orders SET total = 99 WHERE order_id IN (4, 5)");
+    backup.execute(
+        "postgres",
+        "UPDATE orders SET total = 99 WHERE order_id IN (4, 5); INSERT INTO attachments VALUES (6)");
     replaceServer(backup);
 
     waitUntilDiverged();
@@ -167,7 +173,8 @@ class LiveDivergenceTest {
     Commands.Result listing = runReconcile();
     assertThat(listing.exitCode()).isEqualTo(1);
     assertThat(listing.standardOutput())
-        .containsSubsequence("\"four\"", "differs", "\"five\"", "\"later\"", "follows", "--reapply")
+        .containsSubsequence(
+            "\"four\"", "differs", "\"five\"", "\"later\"", "follows", "attachments", "--reapply")
         .doesNotContain("document 1");
     assertThat(
             runReconcile("--discard", "--only", String.valueOf(discardedVersion)).standardOutput())
@@ -184,6 +191,7 @@ class LiveDivergenceTest {
     cluster.runCommand("backup", "--output", backup).requireSuccess();
     amend(1, "{'set': {'total': 12, 'remark': 'after the backup'}}");
     cluster.runCommand("cluster", "down").requireSuccess();
+    String preparedName = prepareTransactionOfAnotherHistory();
     Path nodes = cluster.getDataDirectory().resolve("nodes");
     Files.move(nodes, nodes.resolveSibling("nodes.old"));
     cluster.runCommand("restore", "--all", "--from", backup).requireSuccess();
@@ -191,9 +199,24 @@ class LiveDivergenceTest {
 
     waitUntilDiverged();
     assertThat(runReconcile("--discard").standardOutput()).contains("log", "--keep-newer");
-    runReconcile("--keep-newer").requireSuccess();
+    assertThat(runReconcile("--keep-newer").standardOutput()).contains(preparedName);
+    server.execute("postgres", "COMMIT PREPARED 'docfed_shop:%s'".formatted(preparedName));
     assertThat(waitForCurrentRows()).contains("1 12 new unchanged");
     amend(1, "{'set': {'total': 13}}");
+  }
+
+  /** Returns a name like those of the stopped cluster's amendments. */
+  private String prepareTransactionOfAnotherHistory() throws Exception {
+    try (Connection connection = server.connect("postgres")) {
+      String name =
+          Sql.of(
+                  "SELECT name || 'ab_' || split_part(detail, ':', 3) FROM docfed_shop_ledger WHERE right(name, 1) = '_'")
+              .queryStrings(connection)
+              .getFirst();
+      Sql.of("BEGIN; PREPARE TRANSACTION {}", Sql.quoteLiteral("docfed_shop:" + name))
+          .execute(connection);
+      return name;
+    }
   }
 
   /** Takes JSON with single quotes, and returns the new version. */

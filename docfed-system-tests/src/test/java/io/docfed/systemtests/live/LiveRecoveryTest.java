@@ -181,7 +181,7 @@ class LiveRecoveryTest {
   }
 
   @Test
-  void largeFirstLoadHasEveryRowOnceAlsoWhenItIsReplayedFromTheLog() throws Exception {
+  void largeFirstLoadHasEveryRowOnceAlsoWhenItIsRepeatedAfterALoss() throws Exception {
     OrderDatabases databases = OrderDatabases.start();
     databases.execute(
         "stock",
@@ -201,6 +201,37 @@ class LiveRecoveryTest {
       cluster.federation().startStoppedSources();
       Polling.waitUntil("the source answers", () -> cluster.queryCurrent(sql).status() != 503);
       assertThat(cluster.queryCurrent(sql).getColumn("n")).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void loadsAMirrorAgainOnceNoReplicaOfAShardHasIt() throws Exception {
+    try (LiveCluster cluster = LiveCluster.start()) {
+      cluster.execute("stock", "UPDATE lines SET quantity = 4");
+      cluster.assertMirrorsEqualDatabases();
+      ApiClient client = cluster.getClient();
+      JsonNode version = client.getDocument("orders", 1001).requireSuccess().path("_version");
+      long snapshot = client.sendQuery(LiveCluster.ALL_ORDERS).body().path("snapshot").asLong();
+
+      for (String name : List.of("stock-s0-r0", "north-s0-r0", "north-s0-r1")) {
+        cluster.federation().eraseNode(name);
+      }
+      cluster.execute("stock", "DELETE FROM lines WHERE number = 2");
+      cluster.execute("north", "DELETE FROM legacy.\"Orders\" WHERE ref IN (1, 20)");
+      cluster.federation().startStoppedSources();
+
+      cluster.assertMirrorsEqualDatabases();
+      assertThat(client.getDocument("orders", 1001).requireSuccess().path("_version").asLong())
+          .isGreaterThan(version.asLong());
+      client
+          .sendQuery(
+              ApiClient.createQuery(LiveCluster.ALL_ORDERS)
+                  .put("snapshot", snapshot)
+                  .put("use_views", false))
+          .requireError(410, "SNAPSHOT_EXPIRED");
+      cluster.execute("stock", "UPDATE lines SET quantity = 5");
+      cluster.federation().restartNode("stock-s1-r0");
+      cluster.assertMirrorsEqualDatabases();
     }
   }
 

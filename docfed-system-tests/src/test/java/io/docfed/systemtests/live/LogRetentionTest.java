@@ -39,6 +39,9 @@ class LogRetentionTest {
           new LogRetention(
               config.federation(), config.getTopology(), log, connection.getTransport());
       Deadline deadline = Deadline.createUnlimited();
+      Set<String> shardNames =
+          Set.copyOf(Lists.transform(config.federation().getShards(), Shard::getName));
+      new LastBackup(0, shardNames).writeTo(log, deadline);
       JsonNode note =
           Json.parse("{\"upsert\": {\"notes\": [{\"number\": 1, \"text\": \"call\"}]}}");
       ApiClient analyst = cluster.getClient().createAnalyst("ann", "total < 100");
@@ -48,15 +51,12 @@ class LogRetentionTest {
       cluster.execute("south", "UPDATE orders SET total = 5 WHERE order_id = 1001");
       cluster.execute("stock", "UPDATE lines SET quantity = quantity + 1");
       cluster.assertMirrorsEqualDatabases();
-      waitUntilObstacle(retention, "has one replica and no backup");
+      waitUntilObstacle(retention, "the last backup is at snapshot 0");
       retention.expireChanges(deadline);
       assertThat(retention.createPlan(deadline).expiredNumber()).isZero();
 
       long backupSnapshot = log.readSnapshot(deadline).number();
-      new LastBackup(
-              backupSnapshot,
-              Set.copyOf(Lists.transform(config.federation().getShards(), Shard::getName)))
-          .writeTo(log, deadline);
+      new LastBackup(backupSnapshot, shardNames).writeTo(log, deadline);
       cluster.execute("south", "UPDATE orders SET total = 7 WHERE order_id = 1002");
       waitUntilObstacle(retention, "the last backup is at snapshot " + backupSnapshot);
       retention.expireChanges(deadline);

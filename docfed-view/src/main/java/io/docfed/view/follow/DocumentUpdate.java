@@ -120,7 +120,8 @@ final class DocumentUpdate {
    * items only with their header, and an id that two mirrors hold cannot be amended.
    */
   private boolean mayHaveDuplicate(Source source, Fragment fragment, RowChange change) {
-    List<Source> sources = fragment.isHeader() ? List.of() : federation.getGroup(fragment).sources();
+    List<Source> sources =
+        fragment.isHeader() ? List.of() : federation.getGroup(fragment).sources();
     return fragment.isHeader()
         ? isCaptured && change.after() == null && !federation.listOtherPartitions(source).isEmpty()
         : !ViewSelector.isExclusive(sources, fragment)

@@ -75,7 +75,8 @@ final class GapUpdates {
       return inserts;
     }
     SortedMap<RowKey, Row> rows = new TreeMap<>();
-    inserts.forEach(insert -> rows.put(RowKey.ofChange(id, insert), requireNonNull(insert.after())));
+    inserts.forEach(
+        insert -> rows.put(RowKey.ofChange(id, insert), requireNonNull(insert.after())));
     for (DocumentUpdate update : later) {
       for (RowChange change : update.listChanges(rows.get(RowKey.ofHeader(id)))) {
         rows.compute(RowKey.ofChange(id, change), (_, _) -> change.after());

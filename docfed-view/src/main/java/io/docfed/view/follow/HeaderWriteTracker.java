@@ -4,7 +4,6 @@ import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.catalog.Federation;
-import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Schema;
@@ -13,9 +12,7 @@ import io.docfed.view.storage.IdRanges;
 import io.docfed.view.summary.HeaderBounds;
 import io.docfed.view.summary.HeaderWrites;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,13 +75,17 @@ public final class HeaderWriteTracker {
     HeaderBounds bounds = known;
     for (Commit.Amendment amendment : commit.amendments()) {
       if (bounds != null && range.contains(amendment.documentId())) {
-        bounds = amendment.isChunked() ? null : tryAddChanges(bounds, amendment.changes(), commit instanceof Commit.Capture);
+        bounds =
+            amendment.isChunked()
+                ? null
+                : tryAddChanges(bounds, amendment.changes(), commit instanceof Commit.Capture);
       }
     }
     return bounds;
   }
 
-  private @Nullable HeaderBounds tryAddChanges(HeaderBounds known, Iterable<ShardChange> changes, boolean isCaptured) {
+  private @Nullable HeaderBounds tryAddChanges(
+      HeaderBounds known, Iterable<ShardChange> changes, boolean isCaptured) {
     HeaderBounds bounds = known;
     for (ShardChange change : changes) {
       for (RowChange row : change.change().rows()) {

@@ -68,7 +68,10 @@ final class SliceWriter {
     view = slice.getView();
     creationListsAllRows = !ViewFingerprints.mayReadOrphanRows(federation, view);
     SliceState state = slice.getState();
-    state.openGaps().keySet().forEach(id -> updatesByGap.put(id, new GapUpdates(state.position().number())));
+    state
+        .openGaps()
+        .keySet()
+        .forEach(id -> updatesByGap.put(id, new GapUpdates(state.position().number())));
   }
 
   Slice getSlice() {

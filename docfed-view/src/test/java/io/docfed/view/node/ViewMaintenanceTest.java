@@ -2,7 +2,6 @@ package io.docfed.view.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,7 +155,9 @@ class ViewMaintenanceTest extends ViewFixture {
               sources.amendDocument(
                   ID,
                   Orders.createOrder(
-                      ID, "N", Orders.createItems(1 + changeCount.incrementAndGet() % 5, "REFUND")));
+                      ID,
+                      "N",
+                      Orders.createItems(1 + changeCount.incrementAndGet() % 5, "REFUND")));
           // A read waits until the slices have applied the commit.
           host.read(
                   new ViewReader.Request(

@@ -5,6 +5,7 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
@@ -19,6 +20,7 @@ import io.docfed.source.node.baseline.AdoptionPoll;
 import io.docfed.source.node.baseline.ExternalRows;
 import io.docfed.source.node.rebaseline.ReplacedRows;
 import io.docfed.source.node.rebaseline.ReplayGuard;
+import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.node.transfer.ReplicaCopier;
 import java.io.IOException;
@@ -49,6 +51,7 @@ final class ReplicaBootstrapper {
   private @Nullable Snapshot verifiedHead;
 
   private Commit.@Nullable Baseline lastBaseline;
+  private long resetCommit;
 
   ReplicaBootstrapper(
       ReplicaContext context,
@@ -90,6 +93,14 @@ final class ReplicaBootstrapper {
     }
     verifiedHead = head.snapshot();
     long lastCommit = head.snapshot().getLastCommit(shard);
+    if (shard.source().isLive()) {
+      resetCommit =
+          log.getCaptureLog()
+              .readStates(lifetime)
+              .getOrDefault(shard.source().name(), CaptureState.INITIAL)
+              .resetCommit();
+      return new ReplicaEvent.HeadRead(lastCommit, resetCommit, 0);
+    }
     ReplacedRows replacedRows = externalRows.replacedRows();
     lastBaseline = replacedRows.findLastBaseline(applier.getPosition(), lastCommit);
     return new ReplicaEvent.HeadRead(
@@ -98,7 +109,28 @@ final class ReplicaBootstrapper {
         replacedRows.findReplacementFence(state.getAppliedCommit(), lastCommit));
   }
 
-  ReplicaEvent matchBaseline() {
+  /** A mirror's baseline is empty. After a crash, the new store is below it again. */
+  private ReplicaEvent resetMirror() throws IOException {
+    applier.stopAnswering(Code.CATCHING_UP.withMessage("its source's mirror is loaded again"));
+    storage.deleteStore();
+    storage.reopen();
+    storage.run(
+        data -> {
+          data.versions.apply(
+              resetCommit,
+              List.of(),
+              ShardData.advanceTo(LogPosition.createUnverified(resetCommit), List.of()));
+          data.versions.applyWithoutCommit(List.of(), resetCommit);
+          data.store.sync();
+        });
+    applier.readPosition();
+    return new ReplicaEvent.Succeeded();
+  }
+
+  ReplicaEvent matchBaseline() throws IOException {
+    if (shard.source().isLive()) {
+      return resetMirror();
+    }
     Commit.Baseline baseline = Objects.requireNonNull(lastBaseline);
     StatusReason refusal =
         replayGuard.findRefusal(baseline.position(), getVerifiedHead().getLastCommit(shard));

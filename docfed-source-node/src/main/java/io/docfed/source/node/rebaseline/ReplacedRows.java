@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.schema.Schema;
@@ -87,7 +88,9 @@ public final class ReplacedRows {
   }
 
   public boolean replacesRows(Commit commit) {
-    return replacesRows(shard, commit);
+    return shard.source().isLive()
+        ? commit instanceof Commit.Import imported && CaptureState.isReset(imported.importId())
+        : replacesRows(shard, commit);
   }
 
   public static boolean replacesRows(Shard shard, Commit commit) {

@@ -124,6 +124,18 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
     return new PostgresOwnerWriter(database, publication);
   }
 
+  @Override
+  public void dropIdleStreams(long clusterId, byte[] retainedPosition) {
+    try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
+      control.call(
+          connection -> {
+            slots.dropIdleSlots(
+                connection, clusterId, WalPosition.decode(retainedPosition).slotName());
+            return true;
+          });
+    }
+  }
+
   /** Only the commit log knows whether they must commit. */
   private void checkNothingPrepared() {
     try (PostgresOwnerWriter writer = new PostgresOwnerWriter(database, publication)) {
