@@ -92,4 +92,4 @@ Losing two log disks lost everything since the last full backup.
 
 A restore appends each record through the state machine, which rebuilds the indexes and computes the checksum again. So a missing, foreign or damaged file cannot pass. The sources then replay from the restored log, as after any restart.
 
-A record does not hold a capture's checkpoint, a baseline's rows or the metadata of a definition, so such a commit ends the chain with an error. Encryption and S3 were not built.
+A record does not hold a baseline's rows or the metadata of a definition, so such a commit ends the chain. [Backup storage](backup-storage.md) covers what follows then, live sources, S3 and encryption.

@@ -36,6 +36,7 @@ class LiveBackupTest {
         LocalS3Server server = new LocalS3Server(started.resolvePath("s3"))) {
       cluster = started;
       server.getClientEnvironment().forEach(cluster::setEnvironment);
+      cluster.setEnvironment("JDK_JAVA_OPTIONS", "-Ddocfed.test.logLevel=WARN");
       keyFile = writeKey("key", 1);
       cluster.runUp().requireSuccess();
       client = cluster.createClient(0);
