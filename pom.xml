@@ -29,6 +29,7 @@
     <module>docfed-store-embedded</module>
     <module>docfed-store-postgresql</module>
     <module>docfed-store-mongodb</module>
+    <module>docfed-store-mysql</module>
     <module>docfed-store-http</module>
     <module>docfed-capture</module>
     <module>docfed-mediator</module>
@@ -284,6 +285,7 @@
                 <exclude>io/docfed/commitlog/raft/**</exclude>
                 <exclude>io/docfed/source/node/*</exclude>
                 <exclude>io/docfed/store/mongodb/**</exclude>
+                <exclude>io/docfed/store/mysql/**</exclude>
                 <exclude>io/docfed/store/postgresql/**</exclude>
                 <exclude>io/docfed/view/node/**</exclude>
                 <exclude>io/docfed/benchmark/**</exclude>

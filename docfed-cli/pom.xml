@@ -56,6 +56,11 @@
     </dependency>
     <dependency>
       <groupId>io.docfed</groupId>
+      <artifactId>docfed-store-mysql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
       <artifactId>docfed-store-mongodb</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -39,6 +39,13 @@
     </dependency>
     <dependency>
       <groupId>io.docfed</groupId>
+      <artifactId>docfed-store-mysql</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
       <artifactId>docfed-storage</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

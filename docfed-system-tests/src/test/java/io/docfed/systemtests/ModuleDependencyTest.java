@@ -27,7 +27,7 @@ class ModuleDependencyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"embedded", "postgresql", "mongodb", "http"})
+  @ValueSource(strings = {"embedded", "postgresql", "mongodb", "mysql", "http"})
   void storeDependsOnNoNodeAndNoTransport(String type) throws XPathExpressionException {
     Set<String> dependencies = listDependencies("docfed-store-" + type);
     assertThat(dependencies)

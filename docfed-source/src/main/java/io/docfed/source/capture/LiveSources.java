@@ -1,7 +1,6 @@
 package io.docfed.source.capture;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import io.docfed.model.DocfedException;
@@ -25,13 +24,7 @@ public final class LiveSources {
   /** Returns a read-only source whose store is the owner's database instead of the mirror. */
   public static Source toDatabaseSource(Source source) {
     return new Source(
-        source.name(),
-        source.views(),
-        source.capabilities(),
-        true,
-        1,
-        1,
-        requireNonNull(source.capture()).database());
+        source.name(), source.views(), source.capabilities(), true, 1, 1, source.getDatabase());
   }
 
   /**

@@ -1,0 +1,138 @@
+package io.docfed.store.mysql;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.collect.Lists;
+import io.docfed.model.DocfedException;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.source.capture.RowMapper;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.store.mysql.catalog.CharacterSets;
+import io.docfed.store.mysql.catalog.Column;
+import io.docfed.store.mysql.catalog.ColumnDecoder;
+import io.docfed.store.mysql.catalog.Table;
+import io.docfed.store.mysql.protocol.SqlText;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table of one fragment.
+ *
+ * @param columns in the order of {@link RowMapper#listColumns}
+ */
+public record MappedTable(
+    FragmentMapping mapping, Table definition, List<Column> columns, RowMapper<byte[]> mapper) {
+
+  /** Returns null after it has added each field that the table cannot hold to problems. */
+  public static @Nullable MappedTable bind(
+      MysqlDatabase database,
+      FragmentMapping mapping,
+      Table definition,
+      CharacterSets characterSets,
+      List<String> problems)
+      throws IOException {
+    List<FieldMapping> fields = RowMapper.listColumns(mapping);
+    List<Column> columns = new ArrayList<>();
+    Map<FieldMapping, ColumnDecoder> decoders = new HashMap<>();
+    for (FieldMapping field : fields) {
+      try {
+        Column column = definition.findColumn(field.getName());
+        if (column == null) {
+          throw field.createError(
+              "%s has no column %s".formatted(definition.name(), field.getName()));
+        }
+        decoders.put(
+            field,
+            ColumnDecoder.create(field, column, characterSets, database.readsZeroDatesAsNull()));
+        columns.add(column);
+      } catch (DocfedException e) {
+        problems.add(e.getMessage());
+      }
+    }
+    return columns.size() < fields.size()
+        ? null
+        : new MappedTable(
+            mapping,
+            definition,
+            columns,
+            new RowMapper<>(
+                mapping,
+                field -> Objects.requireNonNull(decoders.get(field)),
+                cell -> new String(cell, ISO_8859_1)));
+  }
+
+  public int getFragmentIndex() {
+    return mapping.getFragment().index();
+  }
+
+  public boolean isHeader() {
+    return mapping.getFragment().isHeader();
+  }
+
+  public List<Column> listKeyColumns() {
+    return columns.subList(0, isHeader() ? 1 : 2);
+  }
+
+  /** Returns a unique index of key columns, if possible one that starts with the identity. */
+  public Optional<Table.Index> findScanIndex() {
+    List<String> keyNames = Lists.transform(listKeyColumns(), Column::name);
+    return definition.indexes().stream()
+        .filter(
+            index ->
+                index.isUnique() && index.isOrdered() && keyNames.containsAll(index.columnNames()))
+        .min(
+            Comparator.comparing(
+                index -> !index.columnNames().getFirst().equals(keyNames.getFirst())));
+  }
+
+  /** Returns the query for the cells of all rows. */
+  public String formatSelect() {
+    return columns.stream()
+        .map(Column::formatSelection)
+        .collect(Collectors.joining(", ", "SELECT ", " FROM " + definition.name()));
+  }
+
+  /**
+   * Returns a condition that holds for the documents' rows. A collation may make it hold for others
+   * too.
+   */
+  public String matchIds(IdList ids) {
+    List<Object> values = new ArrayList<>();
+    for (DocumentId id : mapping.ids().toExternalIds(ids)) {
+      values.add(id.getStoredValue());
+    }
+    return matchValues(columns.getFirst(), values);
+  }
+
+  /**
+   * Returns a condition that holds if a column of numbers or texts has one of the values, and that
+   * its index serves.
+   */
+  public static String matchValues(Column column, List<Object> externalValues) {
+    StringJoiner literals =
+        new StringJoiner(", ", column.getSqlName() + " IN (", ")").setEmptyValue("FALSE");
+    for (Object value : externalValues) {
+      String text = value instanceof BigDecimal number ? number.toPlainString() : value.toString();
+      if (!column.type().isExactNumber()) {
+        literals.add(
+            "CONVERT(%s USING %s) COLLATE %s"
+                .formatted(SqlText.quoteText(text), column.getCharacterSet(), column.collation()));
+      } else if (text.matches("-?[0-9]+(\\.[0-9]+)?")) {
+        literals.add(text);
+      }
+    }
+    return literals.toString();
+  }
+}

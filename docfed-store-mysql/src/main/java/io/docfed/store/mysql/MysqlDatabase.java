@@ -1,0 +1,92 @@
+package io.docfed.store.mysql;
+
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.schema.Schema;
+import io.docfed.source.capture.LiveSources;
+import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.source.mapping.StoreOptions;
+import io.docfed.store.mysql.protocol.Endpoint;
+import io.docfed.store.mysql.protocol.MysqlConnection;
+import io.docfed.store.mysql.protocol.OversizedPacketException;
+import io.docfed.store.mysql.protocol.ServerException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLHandshakeException;
+
+/** A live source's {@code store.options}, and the errors that name the source. */
+public record MysqlDatabase(
+    Source source,
+    Endpoint endpoint,
+    boolean readsZeroDatesAsNull,
+    List<FragmentMapping> mappings) {
+  public static final String TYPE = "mysql";
+
+  /**
+   * Too many connections, of the server or the account, a shutdown, a killed query or session, and
+   * an offline server.
+   */
+  private static final Set<Integer> TRANSIENT_ERRORS =
+      Set.of(1040, 1203, 1226, 1053, 1317, 1927, 3032);
+
+  public static MysqlDatabase read(Schema schema, Source liveSource) {
+    Source source = LiveSources.toDatabaseSource(liveSource);
+    StoreOptions options = StoreOptions.of(source);
+    String password = options.findSecret("password").orElse("");
+    options.checkKeys(
+        List.of(
+            "url",
+            "user",
+            "password_file",
+            "password_env",
+            "time_zone",
+            "zero_dates_as_null",
+            "mapping"));
+    Endpoint endpoint;
+    try {
+      endpoint =
+          Endpoint.parse(
+              options.getString("url").replace("{source}", source.name()),
+              options.getString("user"),
+              password);
+    } catch (IllegalArgumentException e) {
+      throw options.createError("url", String.valueOf(e.getMessage()));
+    }
+    return new MysqlDatabase(
+        source,
+        endpoint,
+        options.getBoolean("zero_dates_as_null", false),
+        FragmentMapping.readAll(schema, source));
+  }
+
+  /** Connects to the primary. See {@link Sessions#openPrimary}. */
+  public MysqlConnection connect(String settings, Deadline lifetime) {
+    try {
+      return Sessions.openPrimary(endpoint, settings, lifetime);
+    } catch (IOException e) {
+      throw translateError(e);
+    }
+  }
+
+  public DocfedException createError(String problem) {
+    return new DocfedException(ErrorCode.SOURCE_ERROR, "source %s: %s".formatted(source, problem));
+  }
+
+  public DocfedException createUnreachable(String reason) {
+    return DocfedException.createSourceUnreachable(
+        List.of(source.name()), "its database: " + reason);
+  }
+
+  public DocfedException translateError(IOException error) {
+    boolean isPermanent =
+        error instanceof ServerException server
+            ? !TRANSIENT_ERRORS.contains(server.getNumber()) && !server.getState().startsWith("08")
+            : error instanceof OversizedPacketException || error instanceof SSLHandshakeException;
+    String reason =
+        error.getMessage() == null ? "the server has closed the connection" : error.getMessage();
+    return isPermanent ? createError("its database: " + reason) : createUnreachable(reason);
+  }
+}

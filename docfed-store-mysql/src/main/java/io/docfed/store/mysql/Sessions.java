@@ -1,0 +1,69 @@
+package io.docfed.store.mysql;
+
+import com.google.common.net.HostAndPort;
+import io.docfed.model.Deadline;
+import io.docfed.store.mysql.protocol.Endpoint;
+import io.docfed.store.mysql.protocol.MysqlConnection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Opens sessions whose results do not depend on the server's defaults. */
+public final class Sessions {
+  /**
+   * For the catalog and for rows. A read yields to the owner's DDL after a second, and takes no row
+   * lock.
+   */
+  public static final String READ_SETTINGS =
+      "SET sql_mode = '', sql_quote_show_create = 1, time_zone = '+00:00', lock_wait_timeout = 1, net_write_timeout = 3600, wait_timeout = 3600"
+          + "; SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED";
+
+  public static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
+
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+
+  private Sessions() {}
+
+  /**
+   * Connects to the endpoint's only host, or to the first of several that is writable, and runs the
+   * settings.
+   */
+  public static MysqlConnection openPrimary(Endpoint endpoint, String settings, Deadline lifetime)
+      throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (HostAndPort host : endpoint.hosts()) {
+      try {
+        return openSession(endpoint, host, settings, lifetime);
+      } catch (IOException e) {
+        if (endpoint.hosts().size() == 1) {
+          throw e;
+        }
+        failures.add(host + ": " + e.getMessage());
+      }
+    }
+    throw new IOException("no host is a primary: " + String.join("; ", failures));
+  }
+
+  private static MysqlConnection openSession(
+      Endpoint endpoint, HostAndPort host, String settings, Deadline lifetime) throws IOException {
+    MysqlConnection connection = MysqlConnection.open(endpoint, host, SOCKET_TIMEOUT, lifetime);
+    try {
+      if (endpoint.hosts().size() > 1 && isReadOnly(connection)) {
+        throw new IOException("it is read-only");
+      }
+      connection.execute(
+          "SET sql_safe_updates = 0, sql_big_selects = 1, sql_auto_is_null = 0, %s = 0; %s"
+              .formatted(
+                  connection.isMariaDb() ? "max_statement_time" : "max_execution_time", settings));
+      return connection;
+    } catch (IOException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  public static boolean isReadOnly(MysqlConnection connection) throws IOException {
+    return !connection.queryText("SELECT @@global.read_only").matches("0|OFF");
+  }
+}

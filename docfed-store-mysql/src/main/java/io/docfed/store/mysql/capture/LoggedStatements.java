@@ -1,0 +1,104 @@
+package io.docfed.store.mysql.capture;
+
+import com.google.common.base.CharMatcher;
+import io.docfed.source.capture.ChangeEvent;
+import io.docfed.source.capture.ContinuityException;
+import io.docfed.store.mysql.binlog.QueryEvent;
+import io.docfed.store.mysql.catalog.TableName;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Decides what a statement in the binary log means for a source. It parses no more than the first
+ * words, and doubt means a resynchronization.
+ */
+final class LoggedStatements {
+  private static final int FLAGS = Pattern.CASE_INSENSITIVE | Pattern.DOTALL;
+
+  /** The server runs the text of a comment that starts with an exclamation mark. */
+  private static final String SEPARATOR =
+      "(?:\\s|/\\*M?![0-9]*+|\\*/|/\\*.*?\\*/|(?:--\\s|#)[^\\n]*+)";
+
+  private static final String NAME = "`((?:[^`]++|``)++)`|([\\w$]++)";
+
+  /** Statements that change no row of an existing table. */
+  private static final Pattern HARMLESS =
+      compile(
+          "(?:GRANT|REVOKE|ANALYZE|OPTIMIZE|FLUSH|SET~(?:PASSWORD|DEFAULT~ROLE)"
+              + "|CREATE~(?:UNIQUE|FULLTEXT|SPATIAL|INDEX)"
+              + "|(?:CREATE(?:~OR~REPLACE)?|ALTER|DROP)~(?:USER|ROLE|ALGORITHM|DEFINER|VIEW|TRIGGER|PROCEDURE|FUNCTION|EVENT))\\b");
+
+  /** Statements that change only the tables that they name. A query in them can call a function. */
+  private static final Pattern DEFINITION =
+      compile("(?:CREATE(?!.*\\bSELECT\\b)|ALTER|DROP|RENAME|TRUNCATE|REPAIR)\\b");
+
+  private static final Pattern NEW_TABLE = compile("CREATE~TABLE\\b");
+  private static final Pattern DROPPED_DATABASE =
+      compile("(?:DROP|CREATE~OR~REPLACE)~(?:DATABASE|SCHEMA)\\b");
+  private static final Pattern TRUNCATION =
+      compile("TRUNCATE~(?:TABLE~)?+(?:(?:%1$s)\\.)?(?:%1$s)%2$s*+;?".formatted(NAME, SEPARATOR));
+
+  private LoggedStatements() {}
+
+  /** A tilde stands for the space between two words. */
+  private static Pattern compile(String expression) {
+    return Pattern.compile(SEPARATOR + "*+" + expression.replace("~", SEPARATOR + "++"), FLAGS);
+  }
+
+  /**
+   * Returns the changes of a statement that does not control a transaction, or throws
+   * ContinuityException.
+   */
+  static List<ChangeEvent> listChanges(QueryEvent query, WatchedTables tables) {
+    String text = query.text();
+    if (HARMLESS.matcher(text).lookingAt()) {
+      return List.of();
+    }
+    if (!DEFINITION.matcher(text).lookingAt()) {
+      // Through a view, a trigger or a function, it can change any table.
+      throw new ContinuityException(
+          "the binary log has a statement instead of its rows, as from a session whose binlog_format is not ROW");
+    }
+    Matcher truncation = TRUNCATION.matcher(text);
+    if (truncation.matches() && !query.hasFailed() && !query.usesTemporaryTable()) {
+      WatchedTable table =
+          tables.findTable(
+              new TableName(
+                  getName(truncation, 1, query.databaseName()), getName(truncation, 3, "")));
+      if (table != null) {
+        return table.listFragments().stream()
+            .<ChangeEvent>map(fragment -> new ChangeEvent.Truncate(fragment.getFragmentIndex()))
+            .toList();
+      }
+    }
+    for (WatchedTable table :
+        NEW_TABLE.matcher(text).lookingAt() ? List.<WatchedTable>of() : tables.listTables()) {
+      TableName name = table.getDefinition().name();
+      if ((query.databaseName().equalsIgnoreCase(name.databaseName())
+              || mayContainName(text, name.databaseName()))
+          && (mayContainName(text, name.name()) || DROPPED_DATABASE.matcher(text).lookingAt())) {
+        throw new ContinuityException("DDL may have changed " + name);
+      }
+    }
+    return List.of();
+  }
+
+  private static String getName(Matcher matcher, int quotedGroup, String defaultName) {
+    String quoted = matcher.group(quotedGroup);
+    String plain = matcher.group(quotedGroup + 1);
+    return quoted != null ? quoted.replace("``", "`") : plain != null ? plain : defaultName;
+  }
+
+  /**
+   * A name with other characters has several spellings, by the quotes and the client's character
+   * set.
+   */
+  private static boolean mayContainName(String text, String name) {
+    String expression =
+        CharMatcher.ascii().and(CharMatcher.noneOf("`\"")).matchesAllOf(name)
+            ? "(?<![a-z_$])" + Pattern.quote(name) + "(?![\\w$])"
+            : "[^\\p{ASCII}]|``|\"";
+    return Pattern.compile(expression, FLAGS).matcher(text).find();
+  }
+}

@@ -1,0 +1,167 @@
+package io.docfed.store.mysql.capture;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import io.docfed.model.Deadline;
+import io.docfed.source.capture.ChangeStream;
+import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.LiveSources;
+import io.docfed.source.capture.OwnerDatabase;
+import io.docfed.source.capture.OwnerWriter;
+import io.docfed.store.mysql.ControlConnection;
+import io.docfed.store.mysql.MysqlDatabase;
+import io.docfed.store.mysql.binlog.BinlogOffset;
+import io.docfed.store.mysql.binlog.XaId;
+import io.docfed.store.mysql.protocol.MysqlConnection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and resumes the streams of one source. */
+final class MysqlOwnerDatabase implements OwnerDatabase {
+  /**
+   * The commit of an XA transaction that stays prepared for longer causes another
+   * resynchronization.
+   */
+  private static final Duration PREPARED_DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+  private record Start(
+      WatchedTables tables, StreamPosition position, ChangeDecoder.ScanHorizon horizon) {}
+
+  private final MysqlDatabase database;
+  private final boolean allowsAmendments;
+  private final String objectName;
+
+  MysqlOwnerDatabase(MysqlDatabase database, boolean allowsAmendments) {
+    this.database = database;
+    this.allowsAmendments = allowsAmendments;
+    objectName = LiveSources.formatObjectName(database.source().name());
+  }
+
+  @Override
+  public List<String> checkPrerequisites(boolean scansValues) {
+    try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
+      WatchedTables tables =
+          control.call(
+              connection -> {
+                Prerequisites prerequisites = new Prerequisites(control, connection);
+                prerequisites.checkServer();
+                WatchedTables bound = prerequisites.bindTables();
+                if (allowsAmendments) {
+                  prerequisites.addProblem("the type mysql does not support amendments: true");
+                }
+                prerequisites.checkNoProblems();
+                return bound;
+              });
+      List<String> warnings = new ArrayList<>();
+      tables.listTables().forEach(table -> warnings.addAll(table.listWarnings()));
+      if (scansValues) {
+        warnings.addAll(
+            ScannedTable.createScan(control, control::openSibling, tables.listMappedTables())
+                .listInvalidRows());
+      }
+      return warnings;
+    }
+  }
+
+  @Override
+  public ChangeStream createStream(long clusterId, Deadline lifetime) {
+    return openStream(clusterId, null, lifetime);
+  }
+
+  @Override
+  public ChangeStream resumeStream(long clusterId, byte[] position, Deadline lifetime) {
+    return openStream(clusterId, StreamPosition.decode(position), lifetime);
+  }
+
+  private ChangeStream openStream(
+      long clusterId, @Nullable StreamPosition position, Deadline lifetime) {
+    ControlConnection control = new ControlConnection(database, lifetime);
+    BinlogReader reader = null;
+    try {
+      Start start =
+          control.call(
+              connection -> {
+                Prerequisites prerequisites = new Prerequisites(control, connection);
+                prerequisites.checkServer();
+                prerequisites.checkNoProblems();
+                return position == null
+                    ? prepareLoad(connection, prerequisites)
+                    : prepareResumption(connection, prerequisites, position);
+              });
+      reader = new BinlogReader(database, lifetime);
+      reader.checkSameServer(control);
+      reader.startStream(start.position().replayStart(), computeServerId(clusterId));
+      return new MysqlChangeStream(
+          control,
+          reader,
+          start.tables(),
+          new ChangeDecoder(start.tables(), start.position(), start.horizon(), objectName));
+    } catch (RuntimeException e) {
+      if (reader != null) {
+        reader.close();
+      }
+      control.close();
+      throw e;
+    }
+  }
+
+  /** The tables are bound after the offset, so any later DDL is in the stream. */
+  private Start prepareLoad(MysqlConnection connection, Prerequisites prerequisites)
+      throws IOException {
+    Set<XaId> earlierIds = new HashSet<>(XaId.listPrepared(connection));
+    BinlogOffset offset = CommitProgress.readVisibleEnd(connection);
+    earlierIds.addAll(XaId.listPrepared(connection));
+    WatchedTables tables = prerequisites.bindTables();
+    prerequisites.checkNoProblems();
+    Set<XaId> unfinishedIds =
+        CommitProgress.drainPrepared(connection, earlierIds, PREPARED_DRAIN_TIMEOUT);
+    BinlogOffset horizon = CommitProgress.readVisibleEnd(connection);
+    // An id that has been absent since belongs to a later transaction, whose rows are in the
+    // stream.
+    unfinishedIds.addAll(Sets.difference(XaId.listPrepared(connection), earlierIds));
+    return new Start(
+        tables,
+        new StreamPosition(tables.computeFingerprint(database), offset, offset, 0, 0),
+        new ChangeDecoder.ScanHorizon(horizon, unfinishedIds));
+  }
+
+  private Start prepareResumption(
+      MysqlConnection connection, Prerequisites prerequisites, StreamPosition position)
+      throws IOException {
+    WatchedTables tables = prerequisites.bindTables();
+    prerequisites.checkNoProblems();
+    if (!tables.computeFingerprint(database).equals(position.fingerprint())) {
+      throw new ContinuityException(
+          "the source's mapping, or a table's columns or foreign keys have changed");
+    }
+    BinlogOffset end = CommitProgress.readLoggedEnd(connection);
+    if (end.isBefore(position.end())) {
+      throw MysqlChangeStream.createShortLogError(end);
+    }
+    return new Start(tables, position, new ChangeDecoder.ScanHorizon(position.end(), Set.of()));
+  }
+
+  /** Returns an id above 2^31, where those of the owner's replicas are unlikely. */
+  private long computeServerId(long clusterId) {
+    return Integer.toUnsignedLong(
+        Hashing.murmur3_32_fixed().hashString(clusterId + objectName, UTF_8).asInt()
+            | Integer.MIN_VALUE);
+  }
+
+  @Override
+  public OwnerWriter openWriter() {
+    throw database.createError("the type mysql does not support amendments: true");
+  }
+
+  @Override
+  public List<String> releaseResources() {
+    return List.of();
+  }
+}

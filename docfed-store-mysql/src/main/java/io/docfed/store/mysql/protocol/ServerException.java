@@ -1,0 +1,38 @@
+package io.docfed.store.mysql.protocol;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** The server's error packet. Its message may quote stored values. */
+public final class ServerException extends IOException {
+  private static final long serialVersionUID = 1;
+  private static final int STATE_LENGTH = 5;
+
+  private final int number;
+  private final String state;
+
+  private ServerException(int number, String state, String message) {
+    super(message);
+    this.number = number;
+    this.state = state;
+  }
+
+  static ServerException decodePacket(ByteBuffer packet) {
+    packet.position(1);
+    int number = (int) WireFormat.readLittleEndian(packet, 2);
+    String state = "";
+    if (packet.hasRemaining() && packet.get(packet.position()) == '#') {
+      state = WireFormat.readText(packet, 1 + STATE_LENGTH).substring(1);
+    }
+    return new ServerException(number, state, WireFormat.readText(packet, packet.remaining()));
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  /** Returns the SQLSTATE, or an empty text for an error before the handshake. */
+  public String getState() {
+    return state;
+  }
+}

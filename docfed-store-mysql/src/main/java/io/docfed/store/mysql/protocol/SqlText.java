@@ -1,0 +1,22 @@
+package io.docfed.store.mysql.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
+
+/** Quotes names and values so that they mean the same in every {@code sql_mode}. */
+public final class SqlText {
+  private SqlText() {}
+
+  public static String quoteName(String name) {
+    return '`' + name.replace("`", "``") + '`';
+  }
+
+  public static String quoteText(String text) {
+    return "_utf8mb4 " + quoteBytes(text.getBytes(UTF_8));
+  }
+
+  public static String quoteBytes(byte[] bytes) {
+    return "X'" + HexFormat.of().formatHex(bytes) + "'";
+  }
+}
