@@ -36,7 +36,7 @@ public final class ReleaseCommand implements Callable<Integer> {
         CaptureProvider.forSource(federation.getSchema(), source).releaseResources();
     steps.forEach(step -> System.out.println(source + ": " + step));
     if (steps.isEmpty()) {
-      System.out.println(source + ": its database has no slot and no publication of this source");
+      System.out.println(source + ": its database has nothing of this source");
     }
     return 0;
   }

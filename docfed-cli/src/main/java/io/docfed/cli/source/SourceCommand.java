@@ -3,7 +3,9 @@ package io.docfed.cli.source;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.docfed.cli.io.CommandException;
+import io.docfed.source.inspect.FederationDrafter;
 import io.docfed.source.mapping.StoreOptions;
+import io.docfed.store.mysql.MysqlInspector;
 import io.docfed.store.postgresql.DatabaseInspector;
 import io.docfed.store.postgresql.Endpoint;
 import java.io.IOException;
@@ -21,23 +23,26 @@ import picocli.CommandLine.Option;
     description = "Work with the database of one source.",
     subcommands = {RebaselineCommand.class, ReconcileCommand.class, ReleaseCommand.class})
 public final class SourceCommand {
-  private static final String PASSWORD_VARIABLE = "PGPASSWORD";
+  private static final String POSTGRES_VARIABLE = "PGPASSWORD";
+  private static final String MYSQL_VARIABLE = "MYSQL_PWD";
 
   @Command(
       name = "inspect",
-      description = "Draft a federation file from a PostgreSQL database's tables and indexes.")
+      description =
+          "Draft a federation file from the tables of a PostgreSQL, MySQL or MariaDB database.")
   public void inspectDatabase(
       @Option(
               names = "--url",
               required = true,
               paramLabel = "URL",
-              description = "jdbc:postgresql://HOST:PORT/DATABASE")
+              description = "jdbc:postgresql://HOST:PORT/DATABASE or mysql://HOST:PORT/DATABASE")
           String url,
       @Option(names = "--user", required = true, paramLabel = "NAME") String user,
       @Option(
               names = "--password-file",
               paramLabel = "FILE",
-              description = "Default: the variable " + PASSWORD_VARIABLE + ".")
+              description =
+                  "Default: the variable " + POSTGRES_VARIABLE + " or " + MYSQL_VARIABLE + ".")
           @Nullable Path passwordFile,
       @Option(
               names = "--table",
@@ -45,22 +50,27 @@ public final class SourceCommand {
               description = "The header's table. Default: the likeliest, by its keys and columns.")
           @Nullable String table)
       throws IOException {
-    Optional<String> problem = Endpoint.findUrlProblem(url);
+    boolean isMysql = MysqlInspector.acceptsUrl(url);
+    String variable = isMysql ? MYSQL_VARIABLE : POSTGRES_VARIABLE;
+    Optional<String> problem =
+        isMysql ? MysqlInspector.findUrlProblem(url) : Endpoint.findUrlProblem(url);
     if (problem.isPresent()) {
       throw new CommandException("--url: " + problem.get());
     }
     Map<String, Object> options = new LinkedHashMap<>();
     options.put("url", url);
     options.put("user", user);
-    String password = System.getenv(PASSWORD_VARIABLE);
+    String password = System.getenv(variable);
     if (passwordFile != null) {
       password = StoreOptions.readSecretFile(passwordFile);
       options.put("password_file", passwordFile.toAbsolutePath().toString());
     } else if (password != null) {
-      options.put("password_env", PASSWORD_VARIABLE);
+      options.put("password_env", variable);
     }
-    DatabaseInspector.Draft draft =
-        DatabaseInspector.inspect(new Endpoint(url, user, password), table, options);
+    FederationDrafter.Draft draft =
+        isMysql
+            ? MysqlInspector.inspect(url, user, password, table, options)
+            : DatabaseInspector.inspect(new Endpoint(url, user, password), table, options);
     draft.notes().forEach(note -> System.out.println("# " + note.replaceAll("\\R", " ")));
     System.out.print(
         YAMLMapper.builder()

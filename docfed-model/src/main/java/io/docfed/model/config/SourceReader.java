@@ -272,8 +272,10 @@ final class SourceReader {
       ConfigNode store, FieldNames names, List<FragmentView> views) {
     List<ConfigNode> nodes = store.getList("computed_fields");
     if (!nodes.isEmpty()
-        && !store.find("type").map(ConfigNode::asString).orElse("").equals("postgresql")) {
-      throw store.get("computed_fields").createError("applies only to a store of type postgresql");
+        && !store.find("type").map(ConfigNode::asString).orElse("").matches("postgresql|mysql")) {
+      throw store
+          .get("computed_fields")
+          .createError("applies only to a store of type postgresql or mysql");
     }
     return List.copyOf(
         resolveAll(

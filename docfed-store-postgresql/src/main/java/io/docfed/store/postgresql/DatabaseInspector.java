@@ -1,14 +1,17 @@
 package io.docfed.store.postgresql;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.schema.DataType;
-import io.docfed.store.postgresql.InspectedTable.ForeignKey;
-import io.docfed.store.postgresql.InspectedTable.UniqueKey;
+import io.docfed.source.inspect.FederationDrafter;
+import io.docfed.source.inspect.InspectedColumn;
+import io.docfed.source.inspect.InspectedDatabase;
+import io.docfed.source.inspect.InspectedTable;
+import io.docfed.source.inspect.InspectedTable.ForeignKey;
+import io.docfed.source.inspect.InspectedTable.UniqueKey;
+import io.docfed.source.inspect.TypeProposal;
 import io.docfed.store.postgresql.table.CatalogColumn;
 import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.Sql;
@@ -16,348 +19,224 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Drafts a federation file from a database's catalog. {@link TypeProposal} chooses the types.
- *
- * <p>One table is the header, which {@link HeaderRanking} chooses. A table that refers to its key,
- * and is unique on that reference and one more column, is a collection. A column that starts an
- * index gets the filters that it serves.
- */
-public final class DatabaseInspector {
-  private static final int MAX_NAME_LENGTH = 60;
-  private static final int MAX_LISTED_TABLES = 5;
+/** Reads the catalog for a {@link FederationDrafter}. Partitions count as part of their table. */
+public final class DatabaseInspector implements InspectedDatabase {
+  private static final String NAME_EXPRESSION =
+      "CASE WHEN pg_table_is_visible(c.oid) THEN '' ELSE nspname || '.' END || relname";
+  private static final String TABLE_QUERY =
+      """
+      SELECT {} FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relkind IN ('r', 'p') AND has_schema_privilege(n.oid, 'USAGE')
+        AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid)
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+        AND nspname !~ '^(pg_|information_schema$|docfed$)'
+      ORDER BY 1""";
+  private static final String FOREIGN_KEY_QUERY =
+      """
+      SELECT {}, confdeltype = 'c',
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY(conkey) ORDER BY array_position(conkey, attnum)),
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY(confkey) ORDER BY array_position(confkey, attnum))
+      FROM pg_constraint JOIN pg_class c ON c.oid = confrelid JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE conrelid = {} AND conparentid = 0 ORDER BY cardinality(conkey), conkey[1]""";
 
-  /**
-   * A federation file as nested maps and lists.
-   *
-   * @param notes what was omitted or inferred
-   */
-  public record Draft(Map<String, Object> federation, List<String> notes) {}
+  /** The unique keys of the table and its partitions, without the columns that partition them. */
+  private static final String PARTIAL_KEY_QUERY =
+      """
+      WITH tree AS (SELECT id FROM {})
+      SELECT ARRAY(SELECT attname::text FROM unnest(indkey) WITH ORDINALITY k(number, n)
+          JOIN pg_attribute ON attrelid = indrelid AND attnum = k.number
+          WHERE n <= indnkeyatts AND (indnkeyatts = 1 OR attname NOT IN (
+            SELECT attname FROM tree JOIN pg_partitioned_table ON partrelid = id
+              JOIN pg_attribute ON attrelid = id AND attnum = ANY(partattrs))) ORDER BY n)
+      FROM tree JOIN pg_index ON indrelid = id WHERE indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+      GROUP BY 1 ORDER BY bool_or(indisprimary) DESC, 1""";
 
-  private record Header(InspectedTable table, CatalogColumn identity) {}
+  private static final String TRIGGER_TARGET_QUERY =
+      """
+      SELECT FROM pg_class c, pg_proc p WHERE c.oid = {} AND p.oid IN (SELECT tgfoid FROM pg_trigger WHERE tgrelid <> c.oid)
+        AND prosrc ~* ('insert\\s+into\\s+([^\\s.]+\\.)?"?' || regexp_replace(relname, '\\W', '.', 'g') || '\\M')""";
 
+  private interface Query<T> {
+    T run() throws SQLException;
+  }
+
+  private final Endpoint endpoint;
   private final Connection connection;
-  private final List<String> notes = new ArrayList<>();
-  private final Map<String, Object> mappings = new LinkedHashMap<>();
-  private final Map<String, List<String>> filters = new LinkedHashMap<>();
+  private final Map<String, CatalogTable> catalogsByName = new HashMap<>();
 
-  private final List<String> computedFields = new ArrayList<>();
-  private String identityName = "";
-
-  /** The columns of local times, with their tables. */
-  private final List<String> localTimeColumns = new ArrayList<>();
-
-  private DatabaseInspector(Connection connection) {
+  private DatabaseInspector(Endpoint endpoint, Connection connection) {
+    this.endpoint = endpoint;
     this.connection = connection;
   }
 
-  /**
-   * Returns a draft with one read-only source.
-   *
-   * @param headerName the header's table, or null for the likeliest
-   * @param storeOptions how the source reaches the database
-   */
-  public static Draft inspect(
+  /** Returns a draft with one read-only source. See {@link FederationDrafter#createDraft}. */
+  public static FederationDrafter.Draft inspect(
       Endpoint endpoint, @Nullable String headerName, Map<String, Object> storeOptions) {
     try (Connection connection = endpoint.withReadOnlyRole().connect()) {
-      return new DatabaseInspector(connection).draftFederation(headerName, storeOptions);
+      return FederationDrafter.createDraft(
+          new DatabaseInspector(endpoint, connection), headerName, storeOptions);
     } catch (SQLException e) {
-      throw new DocfedException(
-          ErrorCode.SOURCE_ERROR, "cannot inspect " + endpoint + ": " + Database.describe(e), e);
+      throw translateError(endpoint, e);
     }
   }
 
-  private Draft draftFederation(@Nullable String requestedName, Map<String, Object> storeOptions)
-      throws SQLException {
-    List<InspectedTable> tables = InspectedTable.listAll(connection);
-    Header chosen = chooseHeader(tables, requestedName);
-    InspectedTable header = chosen.table();
-    CatalogColumn identity = chosen.identity();
-    String documentName = toGlobalName(header.name());
-    identityName = toGlobalName(identity.name());
-    Map<String, String> fields = draftFragment(documentName, header, identity.name(), null);
-    Set<String> usedNames = new HashSet<>(fields.keySet());
-    usedNames.addAll(List.of(documentName, identityName));
-    Map<String, Object> collections = new LinkedHashMap<>();
-    for (InspectedTable table : tables) {
-      UniqueKey key = table.name().equals(header.name()) ? null : findItemKey(table, chosen);
-      if (key != null) {
-        String name = reserveName(toGlobalName(table.name()), usedNames);
-        collections.put(
-            name,
-            draftFragment(
-                name,
-                table,
-                key.columnNames().getFirst(),
-                table.getColumn(key.columnNames().getLast())));
-      }
-    }
-
-    Map<String, Object> options = new LinkedHashMap<>(storeOptions);
-    if (!localTimeColumns.isEmpty()) {
-      options.put("time_zone", readTimeZone());
-      notes.add(
-          "time_zone is the database's default. Check that it is the zone of: "
-              + String.join(", ", localTimeColumns)
-              + ".");
-    }
-    options.put("mapping", mappings);
-    Map<String, Object> store = new LinkedHashMap<>(Map.of("type", PostgresStoreProvider.TYPE));
-    if (!computedFields.isEmpty()) {
-      store.put("computed_fields", computedFields);
-    }
-    store.put("options", options);
-    Map<String, Object> capabilities = new LinkedHashMap<>(filters);
-    capabilities.put("count", true);
-    capabilities.put("aggregates", true);
-    List<String> selected = new ArrayList<>(List.of(identityName));
-    selected.addAll(fields.keySet());
-    selected.addAll(collections.keySet());
-    Map<String, Object> source =
-        ImmutableMap.of(
-            "view",
-            "SELECT " + String.join(", ", selected) + " FROM " + documentName,
-            "read_only",
-            true,
-            "capabilities",
-            capabilities,
-            "store",
-            store);
-    return new Draft(
-        ImmutableMap.of(
-            "document", documentName,
-            "identity",
-                Map.of(identityName, String.valueOf(TypeProposal.findIdentityType(identity))),
-            "fields", fields,
-            "collections", collections,
-            "sources",
-                Map.of(Ascii.truncate(toGlobalName(connection.getCatalog()), 48, ""), source)),
-        notes);
+  private static DocfedException translateError(Endpoint endpoint, SQLException error) {
+    return new DocfedException(
+        ErrorCode.SOURCE_ERROR,
+        "cannot inspect " + endpoint + ": " + Database.describe(error),
+        error);
   }
 
-  /** Returns UTC for a zone that only PostgreSQL knows. */
-  private String readTimeZone() throws SQLException {
-    String zone = Sql.of("SHOW TimeZone").queryStrings(connection).getFirst();
-    return ZoneId.getAvailableZoneIds().contains(zone) ? zone : "UTC";
+  private <T> T call(Query<T> query) {
+    try {
+      return query.run();
+    } catch (SQLException e) {
+      throw translateError(endpoint, e);
+    }
   }
 
-  private Header chooseHeader(List<InspectedTable> tables, @Nullable String requestedName)
-      throws SQLException {
-    List<InspectedTable> candidates =
-        HeaderRanking.rankTables(tables).stream().filter(DatabaseInspector::hasFields).toList();
-    List<String> names = new ArrayList<>(Lists.transform(candidates, InspectedTable::name));
-    for (InspectedTable table : candidates) {
-      if (requestedName != null && !requestedName.equals(table.name())) {
-        continue;
-      }
-      UniqueKey key = findUniqueKey(table, table.listIdentities());
-      names.remove(table.name());
-      if (key != null) {
-        if (requestedName == null && !names.isEmpty()) {
-          notes.add(
-              "Took table %s for the document. --table chooses another, such as: %s."
-                  .formatted(
-                      table.name(), String.join(", ", Iterables.limit(names, MAX_LISTED_TABLES))));
-        }
-        return new Header(table, table.getColumn(key.columnNames().getFirst()));
-      }
-    }
-    throw new DocfedException(
-        ErrorCode.INVALID_REQUEST,
-        "the header needs a table with a unique integer, text or uuid column, and one more column; those are "
-            + names);
+  @Override
+  public String getName() {
+    return call(connection::getCatalog);
   }
 
-  private static boolean hasFields(InspectedTable table) {
-    return table.catalog().columns().values().stream().filter(TypeProposal::supportsColumn).count()
-        > 1;
+  @Override
+  public String getStoreType() {
+    return PostgresStoreProvider.TYPE;
   }
 
-  /** Returns the first key that an index enforces or that no two rows share. */
-  private @Nullable UniqueKey findUniqueKey(InspectedTable table, List<UniqueKey> keys)
-      throws SQLException {
-    for (UniqueKey key : keys) {
-      if (key.isEnforced()) {
-        return key;
-      }
-      Boolean isUnique = table.scanIsUnique(connection, key);
-      if (isUnique == null || isUnique) {
-        notes.add(
-            "No index keeps %s unique in all of %s. %s"
-                .formatted(
-                    key.columnNames(),
-                    table.name(),
-                    isUnique == null
-                        ? "Test it with config check --values."
-                        : "No two rows share it now."));
-        return key;
-      }
-    }
-    return null;
+  @Override
+  public Map.Entry<String, Object> getMode() {
+    return Map.entry("read_only", true);
   }
 
-  /** Returns the reference to the document and the item's key, or null if the table is left out. */
-  private @Nullable UniqueKey findItemKey(InspectedTable table, Header header) throws SQLException {
-    String identity = header.identity().name();
-    String headerName = header.table().catalog().sqlName();
-    List<ForeignKey> foreignKeys = table.listForeignKeysTo(header.table());
-    List<ForeignKey> references =
-        foreignKeys.stream().filter(key -> key.targetColumnNames().contains(identity)).toList();
-    if (HeaderRanking.isAuditTable(table)) {
-      return omitTable(table, "it seems to be an audit table");
-    }
-    if (references.isEmpty() && !foreignKeys.isEmpty()) {
-      return omitTable(
-          table,
-          "it refers to %s.%s, and the identity is %s"
-              .formatted(
-                  headerName, foreignKeys.getFirst().targetColumnNames().getFirst(), identity));
-    }
-    List<String> candidates =
-        references.stream()
-            .map(key -> key.columnNames().get(key.targetColumnNames().indexOf(identity)))
-            .distinct()
-            .toList();
-    String reference = candidates.isEmpty() ? identity : candidates.getFirst();
-    // Without a foreign key, a unique column of the identity's name is the table's own id.
-    boolean isOwnId =
-        candidates.isEmpty()
-            && table.keys().stream()
-                .anyMatch(key -> key.isEnforced() && key.columnNames().equals(List.of(reference)));
-    UniqueKey key =
-        isOwnId || !table.catalog().columns().containsKey(reference)
-            ? null
-            : findUniqueKey(
-                table,
-                table
-                    .listItemKeys(
-                        reference,
-                        references.isEmpty() ? List.of() : references.getFirst().columnNames())
-                    .stream()
-                    .filter(
-                        pair ->
-                            TypeProposal.supportsKey(table.getColumn(pair.columnNames().getLast())))
-                    .toList());
-    if (key == null) {
-      return omitTable(table, "it has no reference to " + headerName + " with a key for its items");
-    }
-    if (candidates.size() != 1) {
-      notes.add(
-          "Check that %s.%s is the document's id: the table has %d foreign keys to %s."
-              .formatted(table.name(), reference, candidates.size(), headerName));
-    }
-    return key;
+  @Override
+  public Optional<String> readTimeZone() {
+    return Optional.of(call(() -> Sql.of("SHOW TimeZone").queryStrings(connection).getFirst()))
+        .filter(ZoneId.getAvailableZoneIds()::contains);
   }
 
-  private @Nullable UniqueKey omitTable(InspectedTable table, String reason) {
-    notes.add("Left out table %s: %s.".formatted(table.name(), reason));
-    return null;
+  @Override
+  public List<InspectedTable> listTables() {
+    return call(
+        () -> {
+          List<InspectedTable> tables = new ArrayList<>();
+          for (String name : Sql.of(TABLE_QUERY, NAME_EXPRESSION).queryStrings(connection)) {
+            CatalogTable catalog = CatalogTable.find(connection, name);
+            if (catalog != null) {
+              catalogsByName.put(name, catalog);
+              tables.add(readTable(name, catalog));
+            }
+          }
+          return tables;
+        });
   }
 
-  /** Appends a number to a name that is used already, and adds the result to usedNames. */
-  private static String reserveName(String name, Set<String> usedNames) {
-    String unique = name;
-    for (int number = 2; !usedNames.add(unique); number++) {
-      unique = name + "_" + number;
+  private InspectedTable readTable(String name, CatalogTable catalog) throws SQLException {
+    Sql id = Sql.bind(catalog.sqlName(), "regclass");
+    List<UniqueKey> keys = new ArrayList<>();
+    catalog.indexes().stream()
+        .filter(
+            index -> index.isUnique() && !index.isPartial() && !index.columnNames().contains(""))
+        .forEach(index -> keys.add(new UniqueKey(index.columnNames(), !catalog.hasChildTables())));
+    if (catalog.isPartitioned() || catalog.hasChildTables()) {
+      keys.addAll(
+          Sql.of(PARTIAL_KEY_QUERY, catalog.selectDescendants())
+              .queryRows(connection, row -> new UniqueKey(CatalogTable.readList(row, 1), false)));
     }
-    return unique;
+    keys.removeIf(key -> !catalog.columns().keySet().containsAll(key.columnNames()));
+    return new InspectedTable(
+        name,
+        catalog.sqlName(),
+        ImmutableMap.copyOf(
+            Maps.transformValues(catalog.columns(), column -> describeColumn(catalog, column))),
+        keys,
+        Sql.of(FOREIGN_KEY_QUERY, NAME_EXPRESSION, id)
+            .queryRows(
+                connection,
+                row ->
+                    new ForeignKey(
+                        row.getString(1),
+                        row.getBoolean(2),
+                        CatalogTable.readList(row, 3),
+                        CatalogTable.readList(row, 4))),
+        Sql.of(
+                "SELECT sum(greatest(reltuples, 0)) FROM {} JOIN pg_class c ON c.oid = id WHERE relkind <> 'p'",
+                catalog.selectDescendants())
+            .queryRows(connection, row -> row.getDouble(1))
+            .getFirst(),
+        Sql.of(TRIGGER_TARGET_QUERY, id).queryExists(connection));
   }
 
-  /** Returns the type of each field, and records the fragment's mapping and filters. */
-  private Map<String, String> draftFragment(
-      String fragmentName, InspectedTable inspected, String identity, @Nullable CatalogColumn key)
-      throws SQLException {
-    String name = inspected.name();
-    CatalogTable table = inspected.catalog();
-    Set<String> usedNames = new HashSet<>(Set.of(identityName));
-    Map<String, TypeProposal> proposals = TypeProposal.proposeTypes(connection, table);
+  private static InspectedColumn describeColumn(CatalogTable table, CatalogColumn column) {
+    InspectedColumn.Usage usage =
+        ColumnTypes.supportsColumn(column)
+            ? InspectedColumn.Usage.VALUE
+            : InspectedColumn.Usage.NONE;
+    InspectedColumn.TimeKind timeKind =
+        column.hasType("date", "timestamptz")
+            ? InspectedColumn.TimeKind.ABSOLUTE
+            : InspectedColumn.TimeKind.NONE;
+    return new InspectedColumn(
+        column.name(),
+        column.sqlType(),
+        column.nullable(),
+        column.isDeclaredNotNull(),
+        column.isGenerated(),
+        table.isIndexed(column.name()),
+        ColumnTypes.supportsKey(column) ? InspectedColumn.Usage.ITEM_KEY : usage,
+        Objects.requireNonNullElse(column.element(), column).hasType("timestamp")
+            ? InspectedColumn.TimeKind.LOCAL
+            : timeKind,
+        ColumnTypes.findIdentityType(column));
+  }
+
+  private CatalogTable getCatalog(InspectedTable table) {
+    return Objects.requireNonNull(catalogsByName.get(table.name()));
+  }
+
+  @Override
+  public @Nullable Boolean scanIsUnique(InspectedTable table, List<String> columnNames) {
+    Sql query =
+        Sql.of(
+            "SELECT FROM {} GROUP BY {} HAVING count(*) > 1 LIMIT 1",
+            table.sqlName(),
+            String.join(", ", Lists.transform(columnNames, Sql::quoteName)));
+    try {
+      List<Boolean> duplicates = ColumnTypes.tryScan(connection, query, _ -> true);
+      return duplicates == null ? null : duplicates.isEmpty();
+    } catch (SQLException e) {
+      throw translateError(endpoint, e);
+    }
+  }
+
+  @Override
+  public Map<String, TypeProposal> proposeTypes(InspectedTable table) {
+    return call(() -> ColumnTypes.proposeTypes(connection, getCatalog(table)));
+  }
+
+  @Override
+  public List<Assignment> listAssignments(InspectedTable table, boolean isHeader) {
     List<TriggerAssignment> assignments =
-        new ArrayList<>(TriggerAssignment.listAll(connection, table));
-    if (key == null) {
-      assignments.addAll(TriggerAssignment.listUpdatesByItems(connection, table));
+        new ArrayList<>(call(() -> TriggerAssignment.listAll(connection, getCatalog(table))));
+    if (isHeader) {
+      assignments.addAll(
+          call(() -> TriggerAssignment.listUpdatesByItems(connection, getCatalog(table))));
     }
-    Map<String, String> types = new LinkedHashMap<>();
-    Map<String, String> columnNames = new LinkedHashMap<>();
-    for (CatalogColumn column :
-        Stream.concat(Stream.ofNullable(key), table.columns().values().stream())
-            .distinct()
-            .toList()) {
-      TypeProposal proposal = proposals.get(column.name());
-
-      if (column.name().equals(identity)) {
-        continue;
-      }
-      if (proposal == null) {
-        notes.add(
-            "Left out column %s.%s of type %s.".formatted(name, column.name(), column.sqlType()));
-        continue;
-      }
-      String field = reserveName(toGlobalName(column.name()), usedNames);
-      String qualifiedName = key == null ? field : fragmentName + "." + field;
-      List<TriggerAssignment> ownAssignments =
-          assignments.stream()
-              .filter(assignment -> assignment.columnName().equals(column.name()))
-              .toList();
-      boolean isComputed =
-          !column.equals(key)
-              && (column.isGenerated()
-                  || ownAssignments.stream().anyMatch(TriggerAssignment::replacesValue));
-      boolean nullable = isComputed || (column.nullable() && !column.equals(key));
-      types.put(field, proposal.type() + (nullable ? "?" : ""));
-      if (!field.equals(column.name())) {
-        columnNames.put(field, column.name());
-      }
-      addNotes(name, column, proposal);
-      if (isComputed) {
-        computedFields.add(qualifiedName);
-      } else {
-        ownAssignments.forEach(
-            assignment -> notes.add("Without read_only, " + assignment.describeProblem() + "."));
-      }
-      if (table.isIndexed(column.name())
-          && !proposal.isFallback()
-          && !proposal.type().isStructured()) {
-        addFilters(qualifiedName, proposal.type(), key == null && !nullable);
-      }
-    }
-    mappings.put(
-        fragmentName, ImmutableMap.of("name", name, "identity", identity, "fields", columnNames));
-    return types;
-  }
-
-  private void addNotes(String tableName, CatalogColumn column, TypeProposal proposal) {
-    if (proposal.note() != null) {
-      notes.add("Column %s.%s %s.".formatted(tableName, column.name(), proposal.note()));
-    }
-    if (Objects.requireNonNullElse(column.element(), column).hasType("timestamp")
-        && !proposal.isFallback()) {
-      localTimeColumns.add(tableName + "." + column.name());
-    }
-  }
-
-  private void addFilters(String field, DataType type, boolean isRequiredHeaderField) {
-    List<String> kinds = new ArrayList<>(List.of("equality", type.isText() ? "prefix" : "range"));
-    if (isRequiredHeaderField && !type.isText() && !type.isFloatingPoint()) {
-      kinds.add("top_k");
-    }
-    kinds.forEach(kind -> filters.computeIfAbsent(kind, _ -> new ArrayList<>()).add(field));
-  }
-
-  /** Converts a name such as {@code Sales.OrderLines} to {@code sales_order_lines}. */
-  static String toGlobalName(String name) {
-    String converted =
-        Ascii.toLowerCase(name.replaceAll("([a-z0-9])([A-Z])", "$1_$2"))
-            .replaceAll("[^a-z0-9]+", "_");
-    return Ascii.truncate(
-        converted.matches("[a-z].*") ? converted : "x" + converted, MAX_NAME_LENGTH, "");
+    return assignments.stream()
+        .map(
+            assignment ->
+                new Assignment(
+                    assignment.columnName(),
+                    assignment.replacesValue(),
+                    "Without read_only, " + assignment.describeProblem() + "."))
+        .toList();
   }
 }

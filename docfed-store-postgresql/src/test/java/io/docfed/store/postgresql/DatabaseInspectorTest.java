@@ -8,6 +8,7 @@ import io.docfed.model.config.FederationLoader;
 import io.docfed.model.json.JsonInput;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.inspect.FederationDrafter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -32,7 +33,7 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
             CREATE INDEX ON "SalesOrders" (total);
             CREATE TABLE lines (product text, owner bigint REFERENCES "SalesOrders", n smallint, PRIMARY KEY (owner, n));
             CREATE INDEX ON lines (product)""");
-    DatabaseInspector.Draft draft = inspect(database, null);
+    FederationDrafter.Draft draft = inspect(database, null);
     Federation federation =
         FederationLoader.parse(JsonInput.MAPPER.writeValueAsString(draft.federation()));
 
@@ -94,7 +95,7 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
           """)
   void proposesTypeThatHoldsEveryValue(String columnType, String values, String expectedType)
       throws IOException {
-    DatabaseInspector.Draft draft =
+    FederationDrafter.Draft draft =
         inspect(createSource(columnType, "VARCHAR", values).database, null);
     Federation federation =
         FederationLoader.parse(JsonInput.MAPPER.writeValueAsString(draft.federation()));
@@ -128,7 +129,7 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
             CREATE TABLE items (owner integer REFERENCES orders (number), n integer, PRIMARY KEY (owner, n));
             CREATE TABLE users (id integer PRIMARY KEY, email text UNIQUE);
             CREATE TABLE remarks (id integer, n integer, PRIMARY KEY (id, n))""");
-    DatabaseInspector.Draft draft = inspect(database, "orders");
+    FederationDrafter.Draft draft = inspect(database, "orders");
     assertThat(JsonInput.MAPPER.valueToTree(draft.federation()).get("collections").fieldNames())
         .toIterable()
         .containsExactly("remarks");
@@ -184,7 +185,7 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
   @MethodSource("listLegacyDatabases")
   void findsTheDocumentsOfALegacyDatabase(String expectedOutline, String tables)
       throws IOException {
-    DatabaseInspector.Draft draft = inspect(SERVER.createDatabase(tables), null);
+    FederationDrafter.Draft draft = inspect(SERVER.createDatabase(tables), null);
     Federation federation =
         FederationLoader.parse(JsonInput.MAPPER.writeValueAsString(draft.federation()));
     Schema schema = federation.getSchema();
@@ -198,7 +199,7 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
         .allMatch(warning -> warning.contains("index") || warning.contains("NOT NULL"));
   }
 
-  private static DatabaseInspector.Draft inspect(String database, @Nullable String headerName)
+  private static FederationDrafter.Draft inspect(String database, @Nullable String headerName)
       throws IOException {
     LocalPostgres server = SERVER.get();
     return DatabaseInspector.inspect(

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -26,7 +25,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /**
- * Separate processes follow a MySQL and a MariaDB database while nodes and servers are killed. Each of the owners' transactions keeps an order's amount equal to the sum of its items.
+ * Separate processes follow a MySQL and a MariaDB database while nodes and servers are killed. Each
+ * of the owners' transactions keeps an order's amount equal to the sum of its items.
  */
 class LiveMysqlTest {
   private static final int ORDERS_PER_SOURCE = 60;
@@ -78,11 +78,17 @@ class LiveMysqlTest {
 
   @Test
   void mirrorsWholeTransactionsWhileNodesAndServersAreKilled() throws Exception {
-    try (TestServer mysql = TestServer.create(TestServer.Product.MYSQL, "--loose-innodb-native-foreign-keys=ON");
+    try (TestServer mysql =
+            TestServer.create(TestServer.Product.MYSQL, "--loose-innodb-native-foreign-keys=ON");
         TestServer mariaDb = TestServer.create(TestServer.Product.MARIADB)) {
-      List<Owner> owners = List.of(Owner.create(mysql, "N", 0), Owner.create(mariaDb, "S", ORDERS_PER_SOURCE));
-      String federation = FEDERATION.formatted(mysql.getUrl(owners.getFirst().databaseName()), mariaDb.getUrl(owners.getLast().databaseName()));
-      try (ProcessCluster cluster = new ProcessCluster((ObjectNode) new YAMLMapper().readTree(federation));
+      List<Owner> owners =
+          List.of(Owner.create(mysql, "N", 0), Owner.create(mariaDb, "S", ORDERS_PER_SOURCE));
+      String federation =
+          FEDERATION.formatted(
+              mysql.getUrl(owners.getFirst().databaseName()),
+              mariaDb.getUrl(owners.getLast().databaseName()));
+      try (ProcessCluster cluster =
+              new ProcessCluster((ObjectNode) new YAMLMapper().readTree(federation));
           ExecutorService executor = Executors.newCachedThreadPool()) {
         try {
           owners.forEach(owner -> clients.add(executor.submit(() -> writeOrders(owner))));
@@ -96,14 +102,17 @@ class LiveMysqlTest {
         for (Future<?> future : clients) {
           future.get();
         }
-        assertThat(readCurrentOrders(cluster.createClient(0))).isEqualTo(owners.stream().flatMap(owner -> owner.readOrders().stream()).toList());
+        assertThat(readCurrentOrders(cluster.createClient(0)))
+            .isEqualTo(owners.stream().flatMap(owner -> owner.readOrders().stream()).toList());
       }
     }
   }
 
-  private void injectFaults(ProcessCluster cluster, ApiClient client, List<Owner> owners) throws Exception {
+  private void injectFaults(ProcessCluster cluster, ApiClient client, List<Owner> owners)
+      throws Exception {
     waitUntilProgress(client);
-    List<String> captureNodes = listStatuses(client).stream().map(status -> status.path("node").asText()).toList();
+    List<String> captureNodes =
+        listStatuses(client).stream().map(status -> status.path("node").asText()).toList();
     cluster.killNodes(captureNodes);
     owners.forEach(owner -> owner.server().execute("mysql", "FLUSH BINARY LOGS"));
     for (String node : captureNodes) {
@@ -111,7 +120,12 @@ class LiveMysqlTest {
     }
     waitUntilProgress(client);
     for (Owner owner : owners) {
-      assertThat(client.sendGet("/v1/documents/orders/" + owner.firstId() + "/history").requireSuccess().toString()).doesNotContain("resynchronized");
+      assertThat(
+              client
+                  .sendGet("/v1/documents/orders/" + owner.firstId() + "/history")
+                  .requireSuccess()
+                  .toString())
+          .doesNotContain("resynchronized");
     }
     for (Owner owner : owners) {
       owner.server().stop("KILL");
@@ -121,14 +135,27 @@ class LiveMysqlTest {
   }
 
   private static List<JsonNode> listStatuses(ApiClient client) {
-    return client.sendGet("/v1/cluster").requireSuccess().path("live_sources").valueStream().toList();
+    return client
+        .sendGet("/v1/cluster")
+        .requireSuccess()
+        .path("live_sources")
+        .valueStream()
+        .toList();
   }
 
   private void waitUntilProgress(ApiClient client) {
-    Polling.waitUntil("the sources stream", () -> listStatuses(client).stream().allMatch(status -> status.path("state").asText().equals("streaming")));
+    Polling.waitUntil(
+        "the sources stream",
+        () ->
+            listStatuses(client).stream()
+                .allMatch(status -> status.path("state").asText().equals("streaming")));
     long answers = answerCount.get() + 30;
     long transactions = transactionCount.get() + 500;
-    Polling.waitUntil("the clients progress", () -> clients.stream().anyMatch(Future::isDone) || (answerCount.get() >= answers && transactionCount.get() >= transactions));
+    Polling.waitUntil(
+        "the clients progress",
+        () ->
+            clients.stream().anyMatch(Future::isDone)
+                || (answerCount.get() >= answers && transactionCount.get() >= transactions));
   }
 
   /** A prepared transaction that a lost connection has left is rolled back. */
@@ -136,15 +163,20 @@ class LiveMysqlTest {
     Random random = new Random(owner.firstId());
     while (!isStopped) {
       try (MysqlConnection connection = owner.server().connect(owner.databaseName())) {
-        if (connection.queryRows("XA RECOVER").stream().anyMatch(row -> row.getText(3).equals("owner"))) {
+        if (connection.queryRows("XA RECOVER").stream()
+            .anyMatch(row -> row.getText(3).equals("owner"))) {
           connection.execute("XA ROLLBACK 'owner'");
         }
         while (!isStopped) {
           String statements = drawStatements(random, owner.firstId());
           connection.execute(
               switch (random.nextInt(10)) {
-                case 0 -> "XA START 'owner'; %s; XA END 'owner'; XA PREPARE 'owner'; DO sleep(0.01); XA COMMIT 'owner'".formatted(statements);
-                case 1 -> "XA START 'owner'; %s; UPDATE orders SET amount = -1 WHERE id = %d; XA END 'owner'; XA PREPARE 'owner'; XA ROLLBACK 'owner'".formatted(statements, owner.firstId());
+                case 0 ->
+                    "XA START 'owner'; %s; XA END 'owner'; XA PREPARE 'owner'; DO sleep(0.01); XA COMMIT 'owner'"
+                        .formatted(statements);
+                case 1 ->
+                    "XA START 'owner'; %s; UPDATE orders SET amount = -1 WHERE id = %d; XA END 'owner'; XA PREPARE 'owner'; XA ROLLBACK 'owner'"
+                        .formatted(statements, owner.firstId());
                 default -> "BEGIN; %s; COMMIT".formatted(statements);
               });
           transactionCount.incrementAndGet();
@@ -176,7 +208,14 @@ class LiveMysqlTest {
       ApiResponse response = client.sendQuery(ALL_ORDERS);
       if (response.status() < 503) {
         for (JsonNode order : response.requireSuccess().path("rows")) {
-          assertThat(order.path("items").valueStream().mapToLong(item -> item.path("quantity").asLong()).sum()).as("%s", order).isEqualTo(order.path("amount").asLong());
+          assertThat(
+                  order
+                      .path("items")
+                      .valueStream()
+                      .mapToLong(item -> item.path("quantity").asLong())
+                      .sum())
+              .as("%s", order)
+              .isEqualTo(order.path("amount").asLong());
         }
         answerCount.incrementAndGet();
       }
@@ -186,9 +225,22 @@ class LiveMysqlTest {
   }
 
   private static List<String> readCurrentOrders(ApiClient client) {
-    return client.sendQuery(LiveCluster.createCurrentQuery(ALL_ORDERS)).requireSuccess().path("rows").valueStream()
-        .map(order -> "%s|%s|%s".formatted(order.path("id"), order.path("amount"),
-            order.path("items").valueStream().map(item -> item.path("number") + ":" + item.path("quantity")).collect(Collectors.joining(","))))
+    return client
+        .sendQuery(LiveCluster.createCurrentQuery(ALL_ORDERS))
+        .requireSuccess()
+        .path("rows")
+        .valueStream()
+        .map(
+            order ->
+                "%s|%s|%s"
+                    .formatted(
+                        order.path("id"),
+                        order.path("amount"),
+                        order
+                            .path("items")
+                            .valueStream()
+                            .map(item -> item.path("number") + ":" + item.path("quantity"))
+                            .collect(Collectors.joining(","))))
         .toList();
   }
 }

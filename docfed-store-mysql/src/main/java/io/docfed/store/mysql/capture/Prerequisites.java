@@ -27,12 +27,6 @@ import org.jspecify.annotations.Nullable;
  * Changes nothing.
  */
 final class Prerequisites {
-  /**
-   * The denials of a database, a login, a table, a column and a global privilege, and that of XA
-   * RECOVER.
-   */
-  private static final Set<Integer> DENIAL_ERRORS = Set.of(1044, 1045, 1142, 1143, 1227, 1401);
-
   private static final Set<Integer> ABSENCE_ERRORS = Set.of(1049, 1146);
   private static final int FIRST_EVENT_OFFSET = 4;
 
@@ -79,7 +73,7 @@ final class Prerequisites {
               session.requestBinlog("", FIRST_EVENT_OFFSET, 0);
               var _ = session.readEvent();
             } catch (ServerException e) {
-              if (DENIAL_ERRORS.contains(e.getNumber())) {
+              if (e.isDenial()) {
                 addGrant("read the binary log", "REPLICATION SLAVE ON *.*");
               }
             }
@@ -108,7 +102,7 @@ final class Prerequisites {
     try {
       var _ = probe.run(connection);
     } catch (ServerException e) {
-      if (!DENIAL_ERRORS.contains(e.getNumber())) {
+      if (!e.isDenial()) {
         throw e;
       }
       addGrant(purpose, privilege);
@@ -161,7 +155,7 @@ final class Prerequisites {
       }
       return table;
     } catch (ServerException e) {
-      if (DENIAL_ERRORS.contains(e.getNumber())) {
+      if (e.isDenial()) {
         addGrant(purpose, "SELECT ON " + name);
       } else if (ABSENCE_ERRORS.contains(e.getNumber())) {
         problems.add(
@@ -205,9 +199,7 @@ final class Prerequisites {
             "the key column %s of %s allows NULL; declare it NOT NULL"
                 .formatted(column.getSqlName(), name));
       }
-      if (!type.isText()
-          && !type.isExactNumber()
-          && (isIdentity || !(type.hasDate() || type == ColumnType.ENUM))) {
+      if (isIdentity ? !type.isText() && !type.isExactNumber() : !type.canBeItemKey()) {
         problems.add(
             "the key column %s of %s has the type %s, which cannot be a key"
                 .formatted(column.getSqlName(), name, column.sqlType()));

@@ -209,7 +209,7 @@ final class WatchedTable {
   private static void emitChange(
       MappedTable table, byte[][] before, byte[][] after, Consumer<ChangeEvent> consumer) {
     RowKey oldKey =
-        before == null
+        before.length == 0
             ? null
             : table.mapper().decodeKey(selectCells(before, table.listKeyColumns()));
     byte[][] cells = after.length == 0 ? NO_IMAGE : selectCells(after, table.columns());

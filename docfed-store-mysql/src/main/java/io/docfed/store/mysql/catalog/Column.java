@@ -65,6 +65,10 @@ public record Column(
     return isVirtual() || attributes.contains("STORED GENERATED");
   }
 
+  public boolean isSetOnUpdate() {
+    return attributes.contains("on update ");
+  }
+
   /** Returns the type's first or second numeric argument, or 0. */
   public int getArgument(int argumentIndex) {
     Matcher matcher = ARGUMENTS.matcher(sqlType);

@@ -67,6 +67,10 @@ public enum ColumnType {
     return this == CHAR || this == VARCHAR || this == TEXT;
   }
 
+  public boolean canBeItemKey() {
+    return isText() || isExactNumber() || hasDate() || this == ENUM;
+  }
+
   public boolean hasDate() {
     return this == DATE || this == DATETIME || this == TIMESTAMP;
   }

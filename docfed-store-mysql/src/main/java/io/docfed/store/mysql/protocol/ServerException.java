@@ -2,11 +2,18 @@ package io.docfed.store.mysql.protocol;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Set;
 
 /** The server's error packet. Its message may quote stored values. */
 public final class ServerException extends IOException {
   private static final long serialVersionUID = 1;
   private static final int STATE_LENGTH = 5;
+
+  /**
+   * The denials of a database, a login, a table, a column and a global privilege, and that of XA
+   * RECOVER.
+   */
+  private static final Set<Integer> DENIAL_ERRORS = Set.of(1044, 1045, 1142, 1143, 1227, 1401);
 
   private final int number;
   private final String state;
@@ -25,6 +32,10 @@ public final class ServerException extends IOException {
       state = WireFormat.readText(packet, 1 + STATE_LENGTH).substring(1);
     }
     return new ServerException(number, state, WireFormat.readText(packet, packet.remaining()));
+  }
+
+  public boolean isDenial() {
+    return DENIAL_ERRORS.contains(number);
   }
 
   public int getNumber() {

@@ -3,6 +3,8 @@ package io.docfed.store.postgresql;
 import static java.util.Objects.requireNonNullElse;
 
 import io.docfed.model.schema.DataType;
+import io.docfed.source.inspect.TypeProposal;
+import io.docfed.source.inspect.TypeProposal.Extent;
 import io.docfed.store.postgresql.table.CatalogColumn;
 import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.MappedColumn;
@@ -17,23 +19,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The type of a drafted field, which holds every value of its column. A number or a time that no
- * such type holds is text, as a read-only source can read it.
- *
- * @param note what the reader of the draft must know about the type, as the end of a sentence
- * @param isFallback whether the type is text although the column's is not
+ * Proposes the types of columns. A number or a time that no type holds is text, as a read-only
+ * source can read it.
  */
-record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
+final class ColumnTypes {
   private static final int MAX_PRECISION = DataType.MAX_STORED_PRECISION;
   private static final int DEFAULT_SCALE = 6;
-  private static final int SCAN_TIMEOUT_SECONDS = 10;
 
-  /**
-   * What the stored values of one column need.
-   *
-   * @param hasOutlier whether one is NaN, infinite, or a time outside the years 1 to 9999
-   */
-  private record Extent(boolean hasOutlier, int integerDigitCount, int scale) {}
+  private ColumnTypes() {}
 
   /** Returns whether the column gets a proposal. */
   static boolean supportsColumn(CatalogColumn column) {
@@ -134,7 +127,7 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
   private static TypeProposal proposeType(CatalogColumn column, @Nullable Extent extent) {
     DataType declared = findDeclaredType(column);
     if (extent != null && extent.hasOutlier()) {
-      return createFallback(
+      return TypeProposal.createFallback(
           column.element() == null
               ? "has an infinite, undefined or out-of-range value"
               : "has an array with several dimensions, another first index than 1, or such an element as NaN or infinity");
@@ -147,23 +140,8 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
         && (extent == null || extent.integerDigitCount() + column.getScale() <= MAX_PRECISION)) {
       return new TypeProposal(DataType.decimal(MAX_PRECISION, column.getScale()), null, false);
     }
-    if (extent == null) {
-      return createFallback(
-          "allows more than %d digits, and was not scanned".formatted(MAX_PRECISION));
-    }
-    int maxScale = MAX_PRECISION - extent.integerDigitCount();
-    if (extent.scale() > maxScale) {
-      return createFallback("has values that need more than %d digits".formatted(MAX_PRECISION));
-    }
-    int preferredScale = column.modifier() < 0 ? DEFAULT_SCALE : column.getScale();
-    DataType type =
-        DataType.decimal(MAX_PRECISION, Math.clamp(preferredScale, extent.scale(), maxScale));
-    return new TypeProposal(
-        type, "allows more digits than " + type + ", which holds its present values", false);
-  }
-
-  private static TypeProposal createFallback(String reason) {
-    return new TypeProposal(DataType.VARCHAR, reason + ", so its field is text", true);
+    return TypeProposal.proposeWideDecimal(
+        column.modifier() < 0 ? DEFAULT_SCALE : column.getScale(), extent);
   }
 
   private static @Nullable List<Extent> scanExtents(
@@ -173,7 +151,7 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
             connection,
             Sql.of(
                 "SELECT {} FROM {} t",
-                Sql.join(", ", columns.stream().map(TypeProposal::selectExtent).toList()),
+                Sql.join(", ", columns.stream().map(ColumnTypes::selectExtent).toList()),
                 table.sqlName()),
             row -> readExtents(row, columns.size()));
     return rows == null ? null : rows.getFirst();
@@ -182,7 +160,7 @@ record TypeProposal(DataType type, @Nullable String note, boolean isFallback) {
   /** Returns null if the query exceeds its timeout, or the role may not read the columns. */
   static <T> @Nullable List<T> tryScan(Connection connection, Sql query, Sql.RowReader<T> reader)
       throws SQLException {
-    Sql.of("SET statement_timeout = '{}s'", SCAN_TIMEOUT_SECONDS).execute(connection);
+    Sql.of("SET statement_timeout = '{}s'", TypeProposal.SCAN_TIMEOUT_SECONDS).execute(connection);
     try {
       return query.queryRows(connection, reader);
     } catch (SQLException e) {

@@ -1,6 +1,6 @@
-package io.docfed.store.postgresql;
+package io.docfed.source.inspect;
 
-import io.docfed.store.postgresql.InspectedTable.ForeignKey;
+import io.docfed.source.inspect.InspectedTable.ForeignKey;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +46,7 @@ final class HeaderRanking {
   }
 
   private static boolean hasAuditName(InspectedTable table) {
-    return AUDIT_NAME.matcher(DatabaseInspector.toGlobalName(table.name())).matches();
+    return AUDIT_NAME.matcher(FederationDrafter.toGlobalName(table.name())).matches();
   }
 
   private static double computeScore(InspectedTable table, List<InspectedTable> tables) {
@@ -58,9 +58,9 @@ final class HeaderRanking {
     boolean isItemTable =
         table.isTriggerTarget() || others.stream().anyMatch(other -> holdsItems(table, other));
     boolean hasTime =
-        table.catalog().columns().values().stream()
-            .anyMatch(column -> column.hasType("date", "timestamp", "timestamptz"));
-    return Math.min(table.catalog().columns().size(), MAX_COUNTED_COLUMNS)
+        table.columns().values().stream()
+            .anyMatch(column -> column.timeKind() != InspectedColumn.TimeKind.NONE);
+    return Math.min(table.columns().size(), MAX_COUNTED_COLUMNS)
         + Math.log10(1 + table.rowCount())
         + ITEM_TABLE_WEIGHT * (double) (itemTableCount - (isItemTable ? 1 : 0))
         + (others.stream().allMatch(other -> other.listForeignKeysTo(table).isEmpty())
@@ -80,8 +80,8 @@ final class HeaderRanking {
               .anyMatch(key -> startsKey(child, key.columnNames().getFirst()))
           && child.listIdentities().isEmpty();
     }
-    String childName = DatabaseInspector.toGlobalName(child.name());
-    String parentName = DatabaseInspector.toGlobalName(parent.name());
+    String childName = FederationDrafter.toGlobalName(child.name());
+    String parentName = FederationDrafter.toGlobalName(parent.name());
     // The later foreign keys of a table such as "lines" refer to products and the like.
     boolean hasItemName =
         childName.startsWith(parentName.replaceFirst("(e?s|_header)$", ""))
