@@ -154,11 +154,18 @@ public final class OwnerAmendments implements AutoCloseable {
     return new LockedDocument(environment, id, getWriter().beginTransaction(id));
   }
 
+  private LockedDocument beginAttempt(String attemptId, DocumentId id) {
+    return new LockedDocument(
+        environment,
+        id,
+        getWriter().beginNamedTransaction(id, requireNonNull(resolver).formatName(attemptId)));
+  }
+
   /** Replaces the attempt's earlier locks, if it has any. */
   public SortedMap<RowKey, Row> lockRows(OwnerCall.LockRows call) {
     Optional.ofNullable(openAttempts.remove(call.attemptId()))
         .ifPresent(open -> open.document().close());
-    LockedDocument document = beginTransaction(call.selection().id());
+    LockedDocument document = beginAttempt(call.attemptId(), call.selection().id());
     try {
       SortedMap<RowKey, Row> rows = document.lockRows(call.selection());
       openAttempts.put(
@@ -189,7 +196,7 @@ public final class OwnerAmendments implements AutoCloseable {
     if (insertsHeader) {
       session.watchEmptyDocument(attemptId, id);
     }
-    try (LockedDocument document = open == null ? beginTransaction(id) : open.document()) {
+    try (LockedDocument document = open == null ? beginAttempt(attemptId, id) : open.document()) {
       List<DocumentChange> stored = call.changes().stream().map(document::writeChange).toList();
       document.prepare(
           names, attemptId, stored.stream().anyMatch(change -> !change.rows().isEmpty()));

@@ -18,7 +18,6 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Schema;
-import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.Values;
 import io.docfed.source.capture.CapturedRow;
@@ -315,10 +314,8 @@ public final class BatchComparison {
     if (stored != null && !state.isReplacement() && !batch.replacesFragment(key.fragmentIndex())) {
       row = row.fillFrom(CapturedRow.of(stored));
     }
-    for (FieldFilter filter : view.selection()) {
-      if (row.isKnown(filter.field()) && !filter.matches(row.values().get(filter.field()))) {
-        return null;
-      }
+    if (!row.mayMatch(view.selection())) {
+      return null;
     }
     if (!row.omittedFields().isEmpty() && key.isValid()) {
       incompleteIds.add(requireNonNull(key.id()));

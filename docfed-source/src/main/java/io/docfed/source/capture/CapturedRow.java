@@ -5,9 +5,11 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Field;
+import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -29,6 +31,16 @@ public record CapturedRow(
 
   public boolean isKnown(Field field) {
     return !omittedFields.contains(field.index()) && !problemsByField.containsKey(field.index());
+  }
+
+  /** Returns whether no known field fails its filter. */
+  public boolean mayMatch(List<FieldFilter> filters) {
+    for (FieldFilter filter : filters) {
+      if (isKnown(filter.field()) && !filter.matches(values.get(filter.field()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns this row with the omitted fields that {@code previous} has. */

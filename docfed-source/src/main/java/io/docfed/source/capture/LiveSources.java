@@ -73,6 +73,20 @@ public final class LiveSources {
         });
   }
 
+  /**
+   * Refuses to release a database with prepared transactions. Only the commit log knows whether
+   * they must commit.
+   */
+  public static void checkNothingPrepared(
+      Source source, String statementNames, List<String> quotedNames) {
+    if (!quotedNames.isEmpty()) {
+      throw new DocfedException(
+          ErrorCode.SOURCE_ERROR,
+          "source %s: amendments are still prepared in its database. Start the source's nodes, which end them, or else end each with %s: %s"
+              .formatted(source, statementNames, String.join(", ", quotedNames)));
+    }
+  }
+
   /** Throws SOURCE_ERROR with one line for each missing prerequisite. */
   public static void checkNoProblems(Source source, List<String> problems) {
     if (!problems.isEmpty()) {

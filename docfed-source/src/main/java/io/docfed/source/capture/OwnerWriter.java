@@ -8,7 +8,9 @@ import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 
 /**
@@ -19,6 +21,26 @@ import java.util.SortedMap;
 public interface OwnerWriter extends AutoCloseable {
   /** Begins a transaction, once no other one of the document is open or prepared. */
   Transaction beginTransaction(DocumentId id);
+
+  /**
+   * Like {@link #beginTransaction}, for one that may be prepared. XA needs its name from the start.
+   */
+  default Transaction beginNamedTransaction(DocumentId id, String name) {
+    return beginTransaction(id);
+  }
+
+  /**
+   * Returns the effective changes in an order that foreign keys from items to their header allow.
+   */
+  static List<RowChange> orderWrites(List<RowChange> changes) {
+    return changes.stream()
+        .filter(change -> change.isDeleteAll() || !Objects.equals(change.before(), change.after()))
+        .sorted(
+            Comparator.comparingInt(
+                change ->
+                    change.after() == null ? -1 - change.fragmentIndex() : change.fragmentIndex()))
+        .toList();
+  }
 
   /** Returns the names of the source's prepared transactions, of all clusters. */
   List<String> listPreparedNames();

@@ -7,6 +7,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -95,6 +96,16 @@ public record FragmentMapping(
       return ids.toGlobalId(DocumentId.fromStoredValue(value));
     } catch (ArithmeticException e) {
       throw identity.createValueError(value, "does not fit BIGINT with the offset " + ids.offset());
+    }
+  }
+
+  /** Throws INVALID_REQUEST if a row to write differs from a constant field. */
+  public void checkConstants(Row row) {
+    for (FieldMapping field : fields) {
+      Object value = row.get(field.getField());
+      if (field.isConstant() && !Objects.equals(value, field.getConstant())) {
+        throw field.createWriteError(value, "the field is constant there");
+      }
     }
   }
 

@@ -15,7 +15,6 @@ import io.docfed.store.mysql.catalog.ColumnDecoder;
 import io.docfed.store.mysql.catalog.Table;
 import io.docfed.store.mysql.protocol.SqlText;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -109,26 +108,13 @@ public record MappedTable(
    * too.
    */
   public String matchIds(IdList ids) {
-    List<Object> values = new ArrayList<>();
-    for (DocumentId id : mapping.ids().toExternalIds(ids)) {
-      values.add(id.getStoredValue());
-    }
-    return matchValues(columns.getFirst(), values);
-  }
-
-  /**
-   * Returns a condition that holds if a column of numbers or texts has one of the values, and that
-   * its index serves.
-   */
-  public static String matchValues(Column column, List<Object> externalValues) {
+    Column column = columns.getFirst();
     StringJoiner literals =
         new StringJoiner(", ", column.getSqlName() + " IN (", ")").setEmptyValue("FALSE");
-    for (Object value : externalValues) {
-      String text = value instanceof BigDecimal number ? number.toPlainString() : value.toString();
-      if (!column.type().isExactNumber()) {
-        literals.add(
-            "CONVERT(%s USING %s) COLLATE %s"
-                .formatted(SqlText.quoteText(text), column.getCharacterSet(), column.collation()));
+    for (DocumentId id : mapping.ids().toExternalIds(ids)) {
+      String text = id.getStoredValue().toString();
+      if (column.type().isText()) {
+        literals.add(column.convertLiteral(SqlText.quoteText(text)));
       } else if (text.matches("-?[0-9]+(\\.[0-9]+)?")) {
         literals.add(text);
       }

@@ -62,6 +62,14 @@ public record MysqlDatabase(
         FragmentMapping.readAll(schema, source));
   }
 
+  /**
+   * Returns the branch qualifier of the source's XA transactions, and the start of its ledger's
+   * name.
+   */
+  public String getObjectName() {
+    return LiveSources.formatObjectName(source.name());
+  }
+
   /** Connects to the primary. See {@link Sessions#openPrimary}. */
   public MysqlConnection connect(String settings, Deadline lifetime) {
     try {

@@ -19,8 +19,6 @@ public final class Sessions {
       "SET sql_mode = '', sql_quote_show_create = 1, time_zone = '+00:00', lock_wait_timeout = 1, net_write_timeout = 3600, wait_timeout = 3600"
           + "; SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED";
 
-  public static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
-
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
 
   private Sessions() {}

@@ -78,6 +78,10 @@ final class TestSource implements AutoCloseable {
     database = CaptureProvider.forSource(schema, federation.getSources().getFirst());
   }
 
+  Schema getSchema() {
+    return schema;
+  }
+
   OwnerDatabase getDatabase() {
     return database;
   }

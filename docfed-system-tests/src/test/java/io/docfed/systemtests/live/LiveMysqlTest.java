@@ -9,52 +9,63 @@ import io.docfed.store.mysql.TestServer;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
+import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
  * Separate processes follow a MySQL and a MariaDB database while nodes and servers are killed. Each
- * of the owners' transactions keeps an order's amount equal to the sum of its items.
+ * of the owners' transactions keeps an order's amount equal to the sum of its items, and each
+ * amendment keeps its revision equal to that of its note in a managed source.
  */
 class LiveMysqlTest {
   private static final int ORDERS_PER_SOURCE = 60;
-  private static final String ALL_ORDERS = "SELECT id, amount, o.items FROM orders o ORDER BY id";
+  private static final String ALL_ORDERS =
+      "SELECT id, amount, revision, o.items, o.notes FROM orders o ORDER BY id";
 
   private static final String FEDERATION =
       """
       document: orders
       identity: {id: BIGINT}
-      fields: {region: VARCHAR, amount: BIGINT}
+      fields: {region: VARCHAR, amount: BIGINT, revision: BIGINT}
       collections:
         items: {number: INTEGER, quantity: BIGINT}
+        notes: {number: INTEGER, revision: BIGINT}
       sources:
+        office:
+          view: SELECT id, notes FROM orders
         north:
-          view: SELECT id, region, amount, items FROM orders WHERE region = 'N'
+          view: SELECT id, region, amount, revision, items FROM orders WHERE region = 'N'
           mode: live
+          amendments: true
           replicas: 2
           store: {type: mysql, options: {url: "%s", user: root}}
         south:
-          view: SELECT id, region, amount, items FROM orders WHERE region = 'S'
+          view: SELECT id, region, amount, revision, items FROM orders WHERE region = 'S'
           mode: live
+          amendments: true
           store: {type: mysql, options: {url: "%s", user: root}}
       """;
 
   private static final String TABLES =
       """
       CREATE TABLE orders (id bigint unsigned PRIMARY KEY, region enum('N', 'S') NOT NULL DEFAULT '%s', amount bigint NOT NULL DEFAULT 0,
-        changed_at timestamp DEFAULT now() ON UPDATE now());
+        revision bigint NOT NULL DEFAULT 0, changed_at timestamp DEFAULT now() ON UPDATE now());
       CREATE TABLE items (surrogate serial PRIMARY KEY, id bigint unsigned NOT NULL, number int NOT NULL, quantity bigint NOT NULL,
         UNIQUE (id, number), FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE);
       INSERT INTO orders (id) VALUES (%d)""";
@@ -67,11 +78,12 @@ class LiveMysqlTest {
     List<String> readOrders() {
       return server.queryLines(
           databaseName,
-          "SELECT id, amount, (SELECT coalesce(group_concat(number, ':', quantity ORDER BY number), '') FROM items WHERE id = o.id) FROM orders o ORDER BY id");
+          "SELECT id, amount, revision, (SELECT coalesce(group_concat(number, ':', quantity ORDER BY number), '') FROM items WHERE id = o.id) FROM orders o ORDER BY id");
     }
   }
 
   private final AtomicLong answerCount = new AtomicLong();
+  private final Map<Integer, Long> acknowledgedRevisions = new ConcurrentHashMap<>();
   private final AtomicLong transactionCount = new AtomicLong();
   private final List<Future<?>> clients = new ArrayList<>();
   private volatile boolean isStopped;
@@ -95,12 +107,28 @@ class LiveMysqlTest {
           cluster.runUp().requireSuccess();
           ApiClient client = cluster.createClient(0);
           clients.add(executor.submit((Callable<?>) () -> checkAnswers(client)));
+          owners.forEach(
+              owner -> clients.add(executor.submit(() -> amendOrder(client, owner.firstId()))));
           injectFaults(cluster, client, owners);
         } finally {
           isStopped = true;
         }
         for (Future<?> future : clients) {
           future.get();
+        }
+        for (Owner owner : owners) {
+          Polling.waitUntil(
+              "no transaction is prepared",
+              () -> owner.server().queryLines("mysql", "XA RECOVER").isEmpty());
+          String revision =
+              owner
+                  .server()
+                  .queryLines(
+                      owner.databaseName(),
+                      "SELECT revision FROM orders WHERE id = " + owner.firstId())
+                  .getFirst();
+          assertThat(Long.parseLong(revision))
+              .isGreaterThanOrEqualTo(acknowledgedRevisions.get(owner.firstId()));
         }
         assertThat(readCurrentOrders(cluster.createClient(0)))
             .isEqualTo(owners.stream().flatMap(owner -> owner.readOrders().stream()).toList());
@@ -149,13 +177,20 @@ class LiveMysqlTest {
         () ->
             listStatuses(client).stream()
                 .allMatch(status -> status.path("state").asText().equals("streaming")));
+    Map<Integer, Long> revisions = Map.copyOf(acknowledgedRevisions);
     long answers = answerCount.get() + 30;
     long transactions = transactionCount.get() + 500;
     Polling.waitUntil(
         "the clients progress",
         () ->
             clients.stream().anyMatch(Future::isDone)
-                || (answerCount.get() >= answers && transactionCount.get() >= transactions));
+                || (answerCount.get() >= answers
+                    && transactionCount.get() >= transactions
+                    && Stream.of(0, ORDERS_PER_SOURCE)
+                        .allMatch(
+                            id ->
+                                acknowledgedRevisions.getOrDefault(id, 0L)
+                                    > revisions.getOrDefault(id, 0L))));
   }
 
   /** A prepared transaction that a lost connection has left is rolled back. */
@@ -203,6 +238,25 @@ class LiveMysqlTest {
     };
   }
 
+  private Void amendOrder(ApiClient client, int id) throws InterruptedException {
+    for (long revision = 1; !isStopped; revision++) {
+      ApiResponse response =
+          client.sendAmendment(
+              "orders",
+              id,
+              Json.parse(
+                  "{'set': {'revision': %1$d}, 'upsert': {'notes': [{'number': 1, 'revision': %1$d}]}}"
+                      .formatted(revision)
+                      .replace('\'', '"')));
+      if (response.status() < 503 && response.status() != 429) {
+        var _ = response.requireSuccess();
+        acknowledgedRevisions.put(id, revision);
+      }
+      Thread.sleep(20);
+    }
+    return null;
+  }
+
   private Void checkAnswers(ApiClient client) throws InterruptedException {
     while (!isStopped) {
       ApiResponse response = client.sendQuery(ALL_ORDERS);
@@ -216,6 +270,9 @@ class LiveMysqlTest {
                       .sum())
               .as("%s", order)
               .isEqualTo(order.path("amount").asLong());
+          assertThat(order.path("notes").path(0).path("revision").asLong())
+              .as("%s", order)
+              .isEqualTo(order.path("revision").asLong());
         }
         answerCount.incrementAndGet();
       }
@@ -232,10 +289,11 @@ class LiveMysqlTest {
         .valueStream()
         .map(
             order ->
-                "%s|%s|%s"
+                "%s|%s|%s|%s"
                     .formatted(
                         order.path("id"),
                         order.path("amount"),
+                        order.path("revision"),
                         order
                             .path("items")
                             .valueStream()

@@ -2,6 +2,7 @@ package io.docfed.store.mysql.capture;
 
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.store.mysql.amendment.LoggedPrepares;
 import io.docfed.store.mysql.binlog.BinlogEvent;
 import io.docfed.store.mysql.binlog.BinlogOffset;
 import io.docfed.store.mysql.binlog.TransactionPayload;
@@ -11,6 +12,7 @@ import java.nio.BufferUnderflowException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
   private final TransactionDecoder transactions;
   private final ScanHorizon horizon;
   private final String branchQualifier;
+  private final LoggedPrepares loggedPrepares;
   private final Deque<ChangeEvent> events = new ArrayDeque<>();
   private final Deque<PendingBarrier> barriers = new ArrayDeque<>();
 
@@ -40,7 +43,12 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
 
   /** The commit of an XA transaction with the branchQualifier is an amendment's echo. */
   ChangeDecoder(
-      WatchedTables tables, StreamPosition start, ScanHorizon horizon, String branchQualifier) {
+      WatchedTables tables,
+      StreamPosition start,
+      ScanHorizon horizon,
+      String branchQualifier,
+      LoggedPrepares loggedPrepares) {
+    this.loggedPrepares = loggedPrepares;
     this.horizon = horizon;
     this.branchQualifier = branchQualifier;
     cursor = new BinlogCursor(start);
@@ -151,7 +159,10 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
   }
 
   @Override
-  public void recordXaPrepare(XaId id) {
+  public void recordXaPrepare(XaId id, List<ChangeEvent> changes) {
+    if (id.branchQualifier().equals(branchQualifier)) {
+      loggedPrepares.recordPrepare(id.globalId(), changes);
+    }
     committingIds.remove(id);
   }
 

@@ -6,10 +6,11 @@ import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.TableScan;
 import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.MappedTable;
-import io.docfed.store.mysql.Sessions;
+import io.docfed.store.mysql.amendment.LedgerTable;
 import io.docfed.store.mysql.binlog.BinlogEvent;
 import io.docfed.store.mysql.binlog.BinlogOffset;
 import io.docfed.store.mysql.catalog.Table;
@@ -151,6 +152,11 @@ final class MysqlChangeStream implements ChangeStream {
                 row -> table.mapper().deliverRow(row.cells(), filter)));
   }
 
+  @Override
+  public List<LedgerEntry> readLedger() {
+    return control.call(LedgerTable.forDatabase(control.getDatabase())::readEntries);
+  }
+
   /** After a failover, the deposed primary may still serve the open connections. */
   @Override
   public long checkRetainedBytes() {
@@ -178,7 +184,7 @@ final class MysqlChangeStream implements ChangeStream {
         }
       } catch (ServerException e) {
         // The owner's LOCK TABLES must not stop the stream.
-        if (e.getNumber() != Sessions.LOCK_WAIT_TIMEOUT_ERROR) {
+        if (!e.isLockConflict()) {
           throw e;
         }
         return false;

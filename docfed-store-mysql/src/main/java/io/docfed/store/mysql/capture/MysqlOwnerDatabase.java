@@ -9,9 +9,12 @@ import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.source.capture.OwnerDatabase;
-import io.docfed.source.capture.OwnerWriter;
 import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.MysqlDatabase;
+import io.docfed.store.mysql.amendment.LedgerTable;
+import io.docfed.store.mysql.amendment.LoggedPrepares;
+import io.docfed.store.mysql.amendment.MysqlOwnerWriter;
+import io.docfed.store.mysql.amendment.WrittenTable;
 import io.docfed.store.mysql.binlog.BinlogOffset;
 import io.docfed.store.mysql.binlog.XaId;
 import io.docfed.store.mysql.protocol.MysqlConnection;
@@ -36,17 +39,17 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
 
   private final MysqlDatabase database;
   private final boolean allowsAmendments;
-  private final String objectName;
+  private final LoggedPrepares loggedPrepares = new LoggedPrepares();
 
   MysqlOwnerDatabase(MysqlDatabase database, boolean allowsAmendments) {
     this.database = database;
     this.allowsAmendments = allowsAmendments;
-    objectName = LiveSources.formatObjectName(database.source().name());
   }
 
   @Override
   public List<String> checkPrerequisites(boolean scansValues) {
     try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
+      List<String> warnings = new ArrayList<>();
       WatchedTables tables =
           control.call(
               connection -> {
@@ -54,12 +57,12 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
                 prerequisites.checkServer();
                 WatchedTables bound = prerequisites.bindTables();
                 if (allowsAmendments) {
-                  prerequisites.addProblem("the type mysql does not support amendments: true");
+                  prerequisites.checkWrites(bound);
+                  warnings.addAll(prerequisites.listWriteWarnings());
                 }
                 prerequisites.checkNoProblems();
                 return bound;
               });
-      List<String> warnings = new ArrayList<>();
       tables.listTables().forEach(table -> warnings.addAll(table.listWarnings()));
       if (scansValues) {
         warnings.addAll(
@@ -102,7 +105,12 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
           control,
           reader,
           start.tables(),
-          new ChangeDecoder(start.tables(), start.position(), start.horizon(), objectName));
+          new ChangeDecoder(
+              start.tables(),
+              start.position(),
+              start.horizon(),
+              database.getObjectName(),
+              loggedPrepares));
     } catch (RuntimeException e) {
       if (reader != null) {
         reader.close();
@@ -151,17 +159,38 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
   /** Returns an id above 2^31, where those of the owner's replicas are unlikely. */
   private long computeServerId(long clusterId) {
     return Integer.toUnsignedLong(
-        Hashing.murmur3_32_fixed().hashString(clusterId + objectName, UTF_8).asInt()
+        Hashing.murmur3_32_fixed().hashString(clusterId + database.getObjectName(), UTF_8).asInt()
             | Integer.MIN_VALUE);
   }
 
   @Override
-  public OwnerWriter openWriter() {
-    throw database.createError("the type mysql does not support amendments: true");
+  public MysqlOwnerWriter openWriter() {
+    return new MysqlOwnerWriter(database, this::bindWrittenTables, loggedPrepares);
+  }
+
+  private List<WrittenTable> bindWrittenTables() {
+    try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
+      return control.call(
+          connection -> {
+            Prerequisites prerequisites = new Prerequisites(control, connection);
+            WatchedTables tables = prerequisites.bindTables();
+            prerequisites.checkNoProblems();
+            return tables.listWrittenTables();
+          });
+    }
   }
 
   @Override
   public List<String> releaseResources() {
-    return List.of();
+    try (MysqlOwnerWriter writer = openWriter();
+        ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
+      LiveSources.checkNothingPrepared(
+          database.source(),
+          "XA COMMIT or XA ROLLBACK",
+          writer.listPreparedNames().stream()
+              .map(name -> writer.getXaId(name).toString())
+              .toList());
+      return control.call(LedgerTable.forDatabase(database)::drop).stream().toList();
+    }
   }
 }

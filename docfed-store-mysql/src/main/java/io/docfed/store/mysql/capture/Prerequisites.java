@@ -6,6 +6,8 @@ import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.MappedTable;
 import io.docfed.store.mysql.MysqlDatabase;
+import io.docfed.store.mysql.amendment.AffectedDataFinder;
+import io.docfed.store.mysql.amendment.LedgerTable;
 import io.docfed.store.mysql.binlog.XaId;
 import io.docfed.store.mysql.catalog.CharacterSets;
 import io.docfed.store.mysql.catalog.Column;
@@ -19,7 +21,6 @@ import io.docfed.store.mysql.protocol.SqlText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * Changes nothing.
  */
 final class Prerequisites {
-  private static final Set<Integer> ABSENCE_ERRORS = Set.of(1049, 1146);
   private static final int FIRST_EVENT_OFFSET = 4;
 
   private final ControlConnection control;
@@ -97,7 +97,7 @@ final class Prerequisites {
   }
 
   /** Adds a problem if the server denies the probe. */
-  void checkGrant(String purpose, String privilege, ControlConnection.Work<?> probe)
+  private void checkGrant(String purpose, String privilege, ControlConnection.Work<?> probe)
       throws IOException {
     try {
       var _ = probe.run(connection);
@@ -113,8 +113,47 @@ final class Prerequisites {
     problems.add("the account may not %s: GRANT %s TO %s;".formatted(purpose, privilege, account));
   }
 
-  void addProblem(String problem) {
-    problems.add(problem);
+  /** Checks the privileges of amendments, by statements that it prepares and does not run. */
+  void checkWrites(WatchedTables tables) throws IOException {
+    for (MappedTable table : tables.listMappedTables()) {
+      TableName name = table.definition().name();
+      List<String> probes =
+          List.of(
+              "INSERT INTO %s () VALUES ()".formatted(name),
+              "UPDATE %s SET %s = DEFAULT".formatted(name, table.columns().getFirst().getSqlName()),
+              "DELETE FROM " + name);
+      checkGrant(
+          "write " + name, "INSERT, UPDATE, DELETE ON " + name, _ -> prepareStatements(probes));
+    }
+    LedgerTable ledger = LedgerTable.forDatabase(database);
+    checkGrant(
+        "keep the ids of amendments",
+        "CREATE, DROP, SELECT, INSERT, DELETE ON " + ledger.name(),
+        session -> prepareStatements(ledger.listProbes(session)));
+  }
+
+  private boolean prepareStatements(List<String> statements) throws IOException {
+    for (String statement : statements) {
+      try {
+        connection.execute(
+            "SET @probe = %s; PREPARE probe FROM @probe".formatted(SqlText.quoteText(statement)));
+      } catch (ServerException e) {
+        // The server checks the privileges before the table and its columns.
+        if (e.isDenial()) {
+          throw e;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns what amendments cannot do with the account's privileges. */
+  List<String> listWriteWarnings() throws IOException {
+    return AffectedDataFinder.seesAllForeignKeys(connection)
+        ? List.of()
+        : List.of(
+            "no amendment can move rows to another source, because the account cannot see what their deletion would cascade to: GRANT %s TO %s;"
+                .formatted(AffectedDataFinder.CATALOG_PRIVILEGE, account));
   }
 
   /** Returns the tables that have no problem. */
@@ -157,7 +196,7 @@ final class Prerequisites {
     } catch (ServerException e) {
       if (e.isDenial()) {
         addGrant(purpose, "SELECT ON " + name);
-      } else if (ABSENCE_ERRORS.contains(e.getNumber())) {
+      } else if (e.isAbsence()) {
         problems.add(
             "the server has no table %s%s"
                 .formatted(name, isRequired ? "" : ", to which a foreign key refers"));

@@ -2,13 +2,11 @@ package io.docfed.store.mysql.capture;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.TableScan;
 import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.MappedTable;
-import io.docfed.store.mysql.Sessions;
 import io.docfed.store.mysql.catalog.Column;
 import io.docfed.store.mysql.catalog.Table;
 import io.docfed.store.mysql.protocol.MysqlConnection;
@@ -19,7 +17,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -32,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class ScannedTable implements TableScan.Table<ControlConnection> {
   private static final int RANGE_ROW_COUNT = 20_000;
 
-  /** The owner has locked the table, or has rebuilt it since the statement's snapshot. */
-  private static final Set<Integer> BUSY_ERRORS = Set.of(Sessions.LOCK_WAIT_TIMEOUT_ERROR, 1412);
+  /** The owner has rebuilt the table since the statement's snapshot. */
+  private static final int DEFINITION_CHANGED_ERROR = 1412;
 
   private final MappedTable table;
   private final Table.Index index;
@@ -93,7 +90,7 @@ final class ScannedTable implements TableScan.Table<ControlConnection> {
     try {
       return work.run(connection);
     } catch (ServerException e) {
-      if (!BUSY_ERRORS.contains(e.getNumber())) {
+      if (!e.isLockConflict() && e.getNumber() != DEFINITION_CHANGED_ERROR) {
         throw e;
       }
       return busyResult;
@@ -142,7 +139,7 @@ final class ScannedTable implements TableScan.Table<ControlConnection> {
                       SqlText.quoteName(index.name()),
                       bounds,
                       matchLaterRows(),
-                      String.join(", ", Lists.transform(keyColumns, Column::getSqlName)),
+                      SqlText.joinNames(index.columnNames()),
                       RANGE_ROW_COUNT),
               row -> {
                 table.mapper().deliverRow(row.cells(), consumer);

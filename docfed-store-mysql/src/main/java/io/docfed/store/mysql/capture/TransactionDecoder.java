@@ -40,8 +40,8 @@ final class TransactionDecoder {
      */
     void recordXaCommit(XaId id, boolean isPrepareKnown);
 
-    /** Tells that an earlier transaction with the id has ended. */
-    void recordXaPrepare(XaId id);
+    /** Also tells that an earlier transaction with the id has ended. */
+    void recordXaPrepare(XaId id, List<ChangeEvent> changes);
   }
 
   private record TableFormats(WatchedTable table, List<CellFormat> formats) {}
@@ -194,8 +194,8 @@ final class TransactionDecoder {
         throw new ContinuityException(
             "the binary log lacks the outcome of the XA transaction " + id);
       }
+      listener.recordXaPrepare(id, xaTransaction.changes);
       xaTransaction = null;
-      listener.recordXaPrepare(id);
       if (isOnePhaseCommit) {
         finishTransaction(id, true);
       }

@@ -5,6 +5,7 @@ import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.store.mysql.MappedTable;
+import io.docfed.store.mysql.amendment.WrittenTable;
 import io.docfed.store.mysql.binlog.BinlogEvent;
 import io.docfed.store.mysql.binlog.CellFormat;
 import io.docfed.store.mysql.binlog.EventType;
@@ -98,6 +99,10 @@ final class WatchedTable {
         || oldColumns.get(column.index())
         // A stored column may be generated from it.
         || newColumns.stream().anyMatch(index -> definition.columns().get(index).isGenerated());
+  }
+
+  WrittenTable toWrittenTable(MappedTable fragment) {
+    return new WrittenTable(fragment, deleteCascade, Map.copyOf(updateCascades));
   }
 
   /** Describes the owner's statements that force a resynchronization. */

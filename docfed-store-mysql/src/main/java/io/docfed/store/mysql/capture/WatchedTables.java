@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.store.mysql.MappedTable;
 import io.docfed.store.mysql.MysqlDatabase;
+import io.docfed.store.mysql.amendment.WrittenTable;
 import io.docfed.store.mysql.catalog.Column;
 import io.docfed.store.mysql.catalog.ForeignKey;
 import io.docfed.store.mysql.catalog.Table;
@@ -49,6 +50,12 @@ final class WatchedTables {
 
   List<MappedTable> listMappedTables() {
     return mappedTables;
+  }
+
+  List<WrittenTable> listWrittenTables() {
+    return mappedTables.stream()
+        .map(table -> addTable(table.definition()).toWrittenTable(table))
+        .toList();
   }
 
   Collection<WatchedTable> listTables() {

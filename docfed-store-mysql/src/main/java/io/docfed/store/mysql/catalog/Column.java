@@ -28,6 +28,7 @@ public record Column(
     String collation,
     boolean isNullable,
     boolean isUnsigned,
+    boolean hasDefault,
     String attributes) {
   private static final Pattern LABEL = Pattern.compile("'((?:[^']++|'')*+)'");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)|''", Pattern.DOTALL);
@@ -46,6 +47,7 @@ public record Column(
         row.getText("Collation"),
         row.getText("Null").equals("YES"),
         type.isExactNumber() && sqlType.contains(" unsigned"),
+        row.cells()[row.columnNames().indexOf("Default")] != null,
         row.getText("Extra"));
   }
 
@@ -112,6 +114,13 @@ public record Column(
           default -> "%s";
         })
         .formatted(getSqlName());
+  }
+
+  /** Returns the literal in the column's character set, so that its index serves a comparison. */
+  public String convertLiteral(String literal) {
+    return type.isText()
+        ? "CONVERT(%s USING %s) COLLATE %s".formatted(literal, getCharacterSet(), collation)
+        : literal;
   }
 
   /** Returns a literal that compares like a key's cell, in a session with the time zone UTC. */

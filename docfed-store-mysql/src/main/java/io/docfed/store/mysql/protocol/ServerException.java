@@ -38,6 +38,16 @@ public final class ServerException extends IOException {
     return DENIAL_ERRORS.contains(number);
   }
 
+  /** Returns whether a database or a table does not exist. */
+  public boolean isAbsence() {
+    return number == 1049 || number == 1146;
+  }
+
+  /** Returns whether a lock's timeout, or NOWAIT, has ended a statement. */
+  public boolean isLockConflict() {
+    return number == 1205 || number == 3572;
+  }
+
   public int getNumber() {
     return number;
   }

@@ -3,6 +3,8 @@ package io.docfed.store.mysql.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** Quotes names and values so that they mean the same in every {@code sql_mode}. */
 public final class SqlText {
@@ -10,6 +12,10 @@ public final class SqlText {
 
   public static String quoteName(String name) {
     return '`' + name.replace("`", "``") + '`';
+  }
+
+  public static String joinNames(List<String> names) {
+    return names.stream().map(SqlText::quoteName).collect(Collectors.joining(", "));
   }
 
   public static String quoteText(String text) {

@@ -136,15 +136,12 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
     }
   }
 
-  /** Only the commit log knows whether they must commit. */
   private void checkNothingPrepared() {
     try (PostgresOwnerWriter writer = new PostgresOwnerWriter(database, publication)) {
-      List<String> names = Lists.transform(writer.listPreparedNames(), writer::quoteName);
-      if (!names.isEmpty()) {
-        throw database.createError(
-            "amendments are still prepared in its database. Start the source's nodes, which end them, or else end each with COMMIT PREPARED or ROLLBACK PREPARED: "
-                + String.join(", ", names));
-      }
+      LiveSources.checkNothingPrepared(
+          database.getSource(),
+          "COMMIT PREPARED or ROLLBACK PREPARED",
+          Lists.transform(writer.listPreparedNames(), writer::quoteName));
     }
   }
 

@@ -3,7 +3,6 @@ package io.docfed.store.postgresql.capture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -11,26 +10,21 @@ import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.capture.WriterPool;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** The connections and the prepared transactions of one source's amendments. */
 final class PostgresOwnerWriter implements OwnerWriter {
-  private static final int MAX_OPEN_TRANSACTIONS = 16;
-  private static final int MAX_IDLE_CONNECTIONS = 8;
-  private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(1);
   private static final String UNDEFINED_OBJECT = "42704";
   static final String FEATURE_NOT_SUPPORTED = "0A000";
 
@@ -49,14 +43,14 @@ final class PostgresOwnerWriter implements OwnerWriter {
   private final MappedDatabase database;
   private final String namePrefix;
   private final LedgerTable ledger;
-  private final Semaphore permits = new Semaphore(MAX_OPEN_TRANSACTIONS, true);
-  private final Deque<Connection> idleConnections = new ArrayDeque<>();
+  private final WriterPool<Connection> pool;
   private volatile @Nullable Binding binding;
-  private boolean isClosed;
 
   PostgresOwnerWriter(MappedDatabase database, Publication publication) {
     this.database = database;
     namePrefix = publication.name() + ":";
+    pool =
+        new WriterPool<>(database.getSource(), connection -> ControlConnection.close(connection));
     ledger = LedgerTable.forPublication(publication);
   }
 
@@ -75,9 +69,7 @@ final class PostgresOwnerWriter implements OwnerWriter {
   /** The advisory lock outlasts a prepare, and covers the inserts that a row lock cannot see. */
   @Override
   public Transaction beginTransaction(DocumentId id) {
-    if (!Uninterruptibles.tryAcquireUninterruptibly(permits, PERMIT_TIMEOUT)) {
-      throw createOverloaded("it has %d open transactions".formatted(MAX_OPEN_TRANSACTIONS));
-    }
+    pool.acquirePermit();
     Connection connection = null;
     try {
       connection = takeConnection();
@@ -100,12 +92,12 @@ final class PostgresOwnerWriter implements OwnerWriter {
         if (rollsBack) {
           Sql.of("ROLLBACK").execute(connection);
         }
-        returnConnection(connection);
+        pool.returnConnection(connection);
       }
     } catch (SQLException _) {
       ControlConnection.abort(connection);
     } finally {
-      permits.release();
+      pool.releasePermit();
     }
   }
 
@@ -182,7 +174,7 @@ final class PostgresOwnerWriter implements OwnerWriter {
     try {
       connection = takeConnection();
       T result = work.run(connection);
-      returnConnection(connection);
+      pool.returnConnection(connection);
       connection = null;
       return result;
     } catch (SQLException e) {
@@ -193,21 +185,8 @@ final class PostgresOwnerWriter implements OwnerWriter {
   }
 
   private Connection takeConnection() throws SQLException {
-    Connection idle;
-    synchronized (this) {
-      idle = idleConnections.pollFirst();
-    }
-    return idle == null ? database.connectForWrites() : idle;
-  }
-
-  private void returnConnection(Connection connection) throws SQLException {
-    synchronized (this) {
-      if (!isClosed && idleConnections.size() < MAX_IDLE_CONNECTIONS) {
-        idleConnections.addFirst(connection);
-        return;
-      }
-    }
-    connection.close();
+    Optional<Connection> idle = pool.pollConnection();
+    return idle.isPresent() ? idle.get() : database.connectForWrites();
   }
 
   DocfedException translateError(SQLException error) {
@@ -217,7 +196,7 @@ final class PostgresOwnerWriter implements OwnerWriter {
       return translated;
     }
     if (BUSY_STATES.contains(state)) {
-      return createOverloaded(
+      return pool.createOverloaded(
           state.equals("53200")
               ? "its database has reached max_prepared_transactions"
               : "another transaction holds a lock on the document's rows or their table");
@@ -230,27 +209,14 @@ final class PostgresOwnerWriter implements OwnerWriter {
         : translated;
   }
 
-  private DocfedException createOverloaded(String reason) {
-    return new DocfedException(
-        ErrorCode.OVERLOADED, "source %s: %s".formatted(database.getSource(), reason));
-  }
-
   @Override
   public void reset() {
     binding = null;
-    List<Connection> closed;
-    synchronized (this) {
-      closed = List.copyOf(idleConnections);
-      idleConnections.clear();
-    }
-    closed.forEach(ControlConnection::close);
+    pool.closeIdleConnections();
   }
 
   @Override
   public void close() {
-    synchronized (this) {
-      isClosed = true;
-    }
-    reset();
+    pool.close();
   }
 }

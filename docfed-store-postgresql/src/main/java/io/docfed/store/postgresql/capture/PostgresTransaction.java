@@ -96,25 +96,16 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
     return rows;
   }
 
-  /**
-   * Returns one statement for each row, in an order that foreign keys from items to their header
-   * allow.
-   */
+  /** Returns one statement for each row. */
   private List<Sql> listWrites(List<RowChange> changes) {
-    List<Sql> deletes = new ArrayList<>();
-    List<Sql> writes = new ArrayList<>();
-    for (RowStatements table : tables) {
-      List<Sql> tableDeletes = new ArrayList<>();
-      for (RowChange change : changes) {
-        if (change.fragmentIndex() == table.getFragmentIndex()
-            && !Objects.equals(change.before(), change.after())) {
-          (change.after() == null ? tableDeletes : writes).add(table.formatWrite(change));
-        }
-      }
-      deletes.addAll(0, tableDeletes);
-    }
-    deletes.addAll(writes);
-    return deletes;
+    Map<Integer, RowStatements> tablesByFragment =
+        Maps.uniqueIndex(tables, RowStatements::getFragmentIndex);
+    return OwnerWriter.orderWrites(changes).stream()
+        .map(
+            change ->
+                Objects.requireNonNull(tablesByFragment.get(change.fragmentIndex()))
+                    .formatWrite(change))
+        .toList();
   }
 
   @Override

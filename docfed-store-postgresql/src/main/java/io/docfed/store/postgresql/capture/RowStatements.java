@@ -17,7 +17,6 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The statements with which an amendment reads and writes one document's rows of one table. */
@@ -99,7 +98,7 @@ record RowStatements(MappedTable table, DocumentId id) {
             column.getSqlName(), bindValue(column, column.formatValue(after.get(field))));
       }
     }
-    checkConstants(after);
+    table.getMapping().checkConstants(after);
     return Sql.of(
         "UPDATE {} t SET {} WHERE {}",
         table.getSqlName(),
@@ -109,15 +108,6 @@ record RowStatements(MappedTable table, DocumentId id) {
                 .map(entry -> Sql.of("{} = {}", entry.getKey(), entry.getValue()))
                 .toList()),
         condition);
-  }
-
-  private void checkConstants(Row row) {
-    for (FieldMapping field : table.getMapping().fields()) {
-      Object value = row.get(field.getField());
-      if (field.isConstant() && !Objects.equals(value, field.getConstant())) {
-        throw field.createWriteError(value, "the field is constant there");
-      }
-    }
   }
 
   private Sql formatInsert(Row row) {

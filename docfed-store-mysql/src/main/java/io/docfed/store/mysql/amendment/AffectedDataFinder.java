@@ -1,0 +1,185 @@
+package io.docfed.store.mysql.amendment;
+
+import com.google.common.collect.Lists;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.UnmappedData;
+import io.docfed.model.change.UnmappedData.Action;
+import io.docfed.store.mysql.MappedTable;
+import io.docfed.store.mysql.catalog.Column;
+import io.docfed.store.mysql.catalog.ForeignKey;
+import io.docfed.store.mysql.catalog.Table;
+import io.docfed.store.mysql.catalog.TableName;
+import io.docfed.store.mysql.protocol.MysqlConnection;
+import io.docfed.store.mysql.protocol.ResultRow;
+import io.docfed.store.mysql.protocol.ServerException;
+import io.docfed.store.mysql.protocol.SqlText;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the unmapped data that a change would delete or update, in the caller's transaction.
+ * Foreign keys act below the session's counters, so they come from the catalog, and triggers from a
+ * dry run. An entry without a row count says that the account cannot tell.
+ */
+public final class AffectedDataFinder {
+  /** With this privilege the catalog shows the foreign keys of all tables. */
+  public static final String CATALOG_PRIVILEGE = "REFERENCES ON *.*";
+
+  private static final Pattern CATALOG_GRANT =
+      Pattern.compile("GRANT (ALL PRIVILEGES|[A-Z, ]*\\bREFERENCES\\b[A-Z, ]*) ON \\*\\.\\* .*");
+  private static final String REFERENCE_QUERY =
+      "SELECT DISTINCT constraint_schema, table_name FROM information_schema.referential_constraints"
+          + " WHERE lower(unique_constraint_schema) = lower(%s) AND lower(referenced_table_name) = lower(%s) AND delete_rule IN ('CASCADE', 'SET NULL')";
+  private static final String COUNTER_QUERY =
+      "SHOW SESSION STATUS WHERE Variable_name IN ('Handler_update', 'Handler_delete')";
+
+  private final MysqlConnection connection;
+  private final List<WrittenTable> tables;
+  private final List<UnmappedData> affected = new ArrayList<>();
+
+  AffectedDataFinder(MysqlConnection connection, List<WrittenTable> tables) {
+    this.connection = connection;
+    this.tables = tables;
+  }
+
+  /** A partial revoke hides a database again. */
+  public static boolean seesAllForeignKeys(MysqlConnection connection) throws IOException {
+    List<String> grants =
+        Lists.transform(connection.queryRows("SHOW GRANTS"), row -> row.getText(0));
+    return grants.stream().anyMatch(CATALOG_GRANT.asMatchPredicate())
+        && grants.stream().noneMatch(grant -> grant.startsWith("REVOKE"));
+  }
+
+  /** Call it once. The statements apply the change. */
+  List<UnmappedData> listAffectedData(DocumentChange change, List<String> statements)
+      throws IOException {
+    for (WrittenTable written : tables) {
+      MappedTable table = written.table();
+      List<RowChange> deletes =
+          change.rows().stream()
+              .filter(row -> row.fragmentIndex() == table.getFragmentIndex() && row.after() == null)
+              .toList();
+      if (!deletes.isEmpty()) {
+        String rows =
+            "FROM %s WHERE %s"
+                .formatted(
+                    table.definition().name(), written.matchRows(connection, change.id(), deletes));
+        addColumns(table, rows);
+        addReferringRows(table.definition(), rows);
+      }
+    }
+    if (!statements.isEmpty()) {
+      addTriggerEffects(statements);
+    }
+    return affected;
+  }
+
+  private void addColumns(MappedTable table, String rows) throws IOException {
+    List<Column> columns =
+        table.definition().columns().stream()
+            .filter(column -> !table.columns().contains(column) && !column.isGenerated())
+            .toList();
+    if (columns.isEmpty()) {
+      return;
+    }
+    // A copy would replace a NULL with the default.
+    List<String> counts =
+        Lists.transform(
+            columns,
+            column -> "count(%s)".formatted(column.hasDefault() ? "*" : column.getSqlName()));
+    ResultRow result =
+        connection.queryRows("SELECT " + String.join(", ", counts) + " " + rows).getFirst();
+    for (int index = 0; index < columns.size(); index++) {
+      if (result.getLong(index) > 0) {
+        affected.add(
+            new UnmappedData(
+                table.definition().name().name(),
+                columns.get(index).name(),
+                Action.DELETE,
+                result.getLong(index)));
+      }
+    }
+  }
+
+  private void addReferringRows(Table parent, String rows) throws IOException {
+    TableName parentName = parent.name();
+    if (!seesAllForeignKeys(connection)) {
+      affected.add(
+          new UnmappedData(
+              "any table that refers to %s (GRANT %s would tell)"
+                  .formatted(parentName.name(), CATALOG_PRIVILEGE),
+              null,
+              Action.DELETE,
+              0));
+      return;
+    }
+    for (ResultRow row :
+        connection.queryRows(
+            REFERENCE_QUERY.formatted(
+                SqlText.quoteText(parentName.databaseName()),
+                SqlText.quoteText(parentName.name())))) {
+      TableName name = new TableName(row.getText(0), row.getText(1));
+      try {
+        if (tables.stream()
+            .noneMatch(written -> written.table().definition().name().equals(name))) {
+          addChildRows(Table.read(connection, name), parentName, rows);
+        }
+      } catch (ServerException e) {
+        if (!e.isDenial()) {
+          throw e;
+        }
+        affected.add(new UnmappedData(name.name(), null, Action.DELETE, 0));
+      }
+    }
+  }
+
+  private void addChildRows(Table child, TableName parentName, String rows) throws IOException {
+    for (ForeignKey key : child.foreignKeys()) {
+      if (key.parentName().toLowerCase().equals(parentName.toLowerCase())
+          && key.deleteAction() != ForeignKey.Action.NONE) {
+        long rowCount =
+            Long.parseLong(
+                connection.queryText(
+                    "SELECT count(*) FROM %s WHERE (%s) IN (SELECT %s %s)"
+                        .formatted(
+                            child.name(),
+                            SqlText.joinNames(key.columnNames()),
+                            SqlText.joinNames(key.parentColumnNames()),
+                            rows)));
+        if (rowCount > 0) {
+          affected.add(
+              new UnmappedData(
+                  child.name().name(),
+                  null,
+                  key.deleteAction() == ForeignKey.Action.CASCADE ? Action.DELETE : Action.UNLINK,
+                  rowCount));
+        }
+      }
+    }
+  }
+
+  /** The counters do not tell the tables apart. An inserted row destroys nothing. */
+  private void addTriggerEffects(List<String> statements) throws IOException {
+    long earlierCount = countChangedRows();
+    connection.execute("SAVEPOINT dry_run");
+    long ownCount = 0;
+    for (String statement : statements) {
+      long matchedCount = connection.execute(statement).getFirst();
+      ownCount += statement.startsWith("INSERT") ? 0 : matchedCount;
+    }
+    long rowCount = countChangedRows() - earlierCount - ownCount;
+    connection.execute("ROLLBACK TO dry_run");
+    if (rowCount > 0) {
+      affected.add(
+          new UnmappedData(
+              "the tables that triggers or cascades change", null, Action.UPDATE, rowCount));
+    }
+  }
+
+  private long countChangedRows() throws IOException {
+    return connection.queryRows(COUNTER_QUERY).stream().mapToLong(row -> row.getLong(1)).sum();
+  }
+}

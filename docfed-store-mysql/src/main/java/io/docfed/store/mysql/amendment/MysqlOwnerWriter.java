@@ -1,0 +1,330 @@
+package io.docfed.store.mysql.amendment;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.change.WriteRule;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
+import io.docfed.source.capture.LedgerEntry;
+import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.capture.RowMapper;
+import io.docfed.source.capture.WriterPool;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.mapping.FragmentMapping;
+import io.docfed.store.mysql.ControlConnection;
+import io.docfed.store.mysql.MysqlDatabase;
+import io.docfed.store.mysql.binlog.XaId;
+import io.docfed.store.mysql.protocol.MysqlConnection;
+import io.docfed.store.mysql.protocol.ServerException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The connections and the XA transactions of one source's amendments. */
+public final class MysqlOwnerWriter implements OwnerWriter {
+  static final String IDLE_SETTINGS = "SET wait_timeout = 3600";
+
+  /**
+   * The server closes a silent session, which rolls its transaction back or lets others finish it.
+   */
+  private static final String TRANSACTION_SETTINGS = "SET wait_timeout = 3";
+
+  /** The time zone stays the owner's. A trigger has the sql_mode of its own creation. */
+  private static final String SESSION_SETTINGS =
+      "SET sql_mode = 'STRICT_ALL_TABLES,NO_AUTO_VALUE_ON_ZERO', sql_quote_show_create = 1, lock_wait_timeout = 1, innodb_lock_wait_timeout = 1, completion_type = 0, foreign_key_checks = 1, unique_checks = 1"
+          + "; SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED; "
+          + IDLE_SETTINGS;
+
+  private static final int FORMAT_ID = 1;
+  private static final int UNKNOWN_XA_ID_ERROR = 1397;
+
+  /**
+   * A deadlock, and an XA transaction that the server has rolled back or whose id is still in use.
+   */
+  private static final Set<Integer> BUSY_ERRORS = Set.of(1213, 1399, 1402, 1440, 1613, 1614);
+
+  /** A missing default, an unencodable text, a trigger's own table or SIGNAL, and a CHECK. */
+  private static final Set<Integer> REFUSAL_ERRORS = Set.of(1364, 1366, 1442, 1644, 3819);
+
+  private final MysqlDatabase database;
+  private final Supplier<List<WrittenTable>> binder;
+  private final LoggedPrepares loggedPrepares;
+  private final LedgerTable ledger;
+  private final WriterPool<MysqlConnection> pool;
+
+  /** MariaDB lets only the session of a prepared transaction finish it, as long as that lasts. */
+  private final Map<String, MysqlConnection> preparedConnections = new ConcurrentHashMap<>();
+
+  private volatile @Nullable List<WrittenTable> tables;
+  private volatile boolean expectsEffects;
+
+  /** The stream of this node's capture reports to loggedPrepares. */
+  public MysqlOwnerWriter(
+      MysqlDatabase database, Supplier<List<WrittenTable>> binder, LoggedPrepares loggedPrepares) {
+    this.database = database;
+    this.binder = binder;
+    this.loggedPrepares = loggedPrepares;
+    ledger = LedgerTable.forDatabase(database);
+    pool = new WriterPool<>(database.source(), MysqlConnection::close);
+  }
+
+  MysqlDatabase getDatabase() {
+    return database;
+  }
+
+  LedgerTable getLedger() {
+    return ledger;
+  }
+
+  LoggedPrepares getLoggedPrepares() {
+    return loggedPrepares;
+  }
+
+  /** Returns whether a trigger has written a row that its amendment had not locked. */
+  boolean expectsEffects() {
+    return expectsEffects;
+  }
+
+  void recordEffects() {
+    expectsEffects = true;
+  }
+
+  /** Returns the id of the transaction with the name. */
+  public XaId getXaId(String name) {
+    return new XaId(name, database.getObjectName(), FORMAT_ID);
+  }
+
+  /**
+   * Unlike an ordinary one, an XA transaction cannot continue after the server has rolled it back.
+   */
+  @Override
+  public Transaction beginTransaction(DocumentId id) {
+    return beginNamedTransaction(id, UUID.randomUUID().toString());
+  }
+
+  @Override
+  public Transaction beginNamedTransaction(DocumentId id, String name) {
+    List<WrittenTable> bound = bindTables();
+    MysqlTransaction transaction =
+        new MysqlTransaction(this, startTransaction(getXaId(name)), bound, id, getXaId(name));
+    try {
+      transaction.lockDocument();
+      return transaction;
+    } catch (RuntimeException e) {
+      transaction.close();
+      throw e;
+    }
+  }
+
+  private List<WrittenTable> bindTables() {
+    List<WrittenTable> bound = tables;
+    if (bound == null) {
+      bound = binder.get();
+      tables = bound;
+    }
+    return bound;
+  }
+
+  private MysqlConnection startTransaction(XaId xaId) {
+    pool.acquirePermit();
+    try {
+      return callAndKeep(
+          connection -> {
+            connection.execute(TRANSACTION_SETTINGS + "; XA START " + xaId);
+            return connection;
+          });
+    } catch (RuntimeException e) {
+      pool.releasePermit();
+      throw e;
+    }
+  }
+
+  void endTransaction(MysqlConnection connection) {
+    pool.returnConnection(connection);
+    pool.releasePermit();
+  }
+
+  void keepPrepared(String name, MysqlConnection connection) {
+    preparedConnections.put(name, connection);
+    pool.releasePermit();
+  }
+
+  /** The end of the session also rolls back a transaction that is not prepared. */
+  void rollBack(MysqlConnection connection, XaId xaId) {
+    try {
+      try {
+        connection.execute("XA END " + xaId);
+      } catch (ServerException _) {
+        // It has ended already, by a prepare or a deadlock.
+      }
+      connection.execute("XA ROLLBACK %s; %s".formatted(xaId, IDLE_SETTINGS));
+      endTransaction(connection);
+    } catch (IOException _) {
+      connection.abort();
+      pool.releasePermit();
+    }
+  }
+
+  @Override
+  public List<String> listPreparedNames() {
+    Set<String> earlierNames = Set.copyOf(preparedConnections.keySet());
+    Set<XaId> ids = call(XaId::listPrepared);
+    for (String name : earlierNames) {
+      // Another node or an operator has finished it.
+      if (!ids.contains(getXaId(name))) {
+        Optional.ofNullable(preparedConnections.remove(name)).ifPresent(MysqlConnection::abort);
+      }
+    }
+    return ids.stream()
+        .filter(id -> id.equals(getXaId(id.globalId())))
+        .map(XaId::globalId)
+        .toList();
+  }
+
+  @Override
+  public void finishPrepared(String name, boolean commits) {
+    XaId xaId = getXaId(name);
+    String statement = (commits ? "XA COMMIT " : "XA ROLLBACK ") + xaId;
+    MysqlConnection own = preparedConnections.remove(name);
+    if (own != null) {
+      try {
+        own.execute(statement + "; " + IDLE_SETTINGS);
+        pool.returnConnection(own);
+        return;
+      } catch (IOException _) {
+        own.abort();
+      }
+    }
+    boolean isHeld =
+        call(
+            connection -> {
+              try {
+                connection.execute(statement);
+                return false;
+              } catch (ServerException e) {
+                if (e.getNumber() != UNKNOWN_XA_ID_ERROR) {
+                  throw e;
+                }
+                return XaId.listPrepared(connection).contains(xaId);
+              }
+            });
+    if (isHeld) {
+      throw database.createUnreachable(
+          "another session still holds the prepared transaction " + name);
+    }
+  }
+
+  @Override
+  public List<LedgerEntry> readLedger() {
+    return call(ledger::readEntries);
+  }
+
+  @Override
+  public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
+    return call(
+        connection -> {
+          ledger.createIfAbsent(connection);
+          connection.execute(TRANSACTION_SETTINGS + "; BEGIN");
+          boolean isUpdated = ledger.tryUpdate(connection, removed, added);
+          connection.execute((isUpdated ? "COMMIT; " : "ROLLBACK; ") + IDLE_SETTINGS);
+          return isUpdated;
+        });
+  }
+
+  /**
+   * Only an account that may drop triggers can see them, so any write may run one that reads any
+   * field.
+   */
+  @Override
+  public List<WriteRule> listWriteRules() {
+    List<Field> allFields =
+        database.mappings().stream().flatMap(MysqlOwnerWriter::listFields).toList();
+    return database.mappings().stream()
+        .map(
+            mapping ->
+                new WriteRule(mapping.name() + ".rules", listFields(mapping).toList(), allFields))
+        .toList();
+  }
+
+  private static Stream<Field> listFields(FragmentMapping mapping) {
+    return RowMapper.listColumns(mapping).stream().skip(1).map(FieldMapping::getField);
+  }
+
+  /** Needs no permit, because the open transactions may be waiting for the work. */
+  @CanIgnoreReturnValue
+  private <T> T call(ControlConnection.Work<T> work) {
+    return callAndKeep(
+        connection -> {
+          T result = work.run(connection);
+          pool.returnConnection(connection);
+          return result;
+        });
+  }
+
+  /** The work owns the connection, unless it fails. */
+  private <T> T callAndKeep(ControlConnection.Work<T> work) {
+    MysqlConnection connection =
+        pool.pollConnection()
+            .orElseGet(() -> database.connect(SESSION_SETTINGS, Deadline.createUnlimited()));
+    try {
+      return work.run(connection);
+    } catch (IOException e) {
+      connection.abort();
+      throw translateError(e);
+    } catch (RuntimeException e) {
+      connection.abort();
+      throw e;
+    }
+  }
+
+  DocfedException translateError(IOException error) {
+    if (error instanceof ServerException server) {
+      if (server.isLockConflict() || BUSY_ERRORS.contains(server.getNumber())) {
+        return createOverloaded(
+            "another transaction holds a lock on the document's rows or their table");
+      }
+      if (REFUSAL_ERRORS.contains(server.getNumber())
+          || server.getState().matches("(01|22|23|45).*")) {
+        // The key's other values may be hidden from the client.
+        return createRefusal(
+            String.valueOf(server.getMessage())
+                .replaceFirst("(?s)entry '.*' for key", "entry for key"));
+      }
+    }
+    // The other connections and the tables may be affected too.
+    reset();
+    return database.translateError(error);
+  }
+
+  DocfedException createRefusal(String reason) {
+    return new DocfedException(
+        ErrorCode.INVALID_REQUEST,
+        "source %s refuses the data: %s".formatted(database.source(), reason));
+  }
+
+  DocfedException createOverloaded(String reason) {
+    return pool.createOverloaded(reason);
+  }
+
+  @Override
+  public void reset() {
+    tables = null;
+    pool.closeIdleConnections();
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+    preparedConnections.values().forEach(MysqlConnection::abort);
+    preparedConnections.clear();
+  }
+}

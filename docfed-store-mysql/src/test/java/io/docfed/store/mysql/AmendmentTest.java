@@ -1,0 +1,255 @@
+package io.docfed.store.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.RowKey;
+import io.docfed.model.change.RowSelection;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.value.Row;
+import io.docfed.model.value.ValueParser;
+import io.docfed.source.capture.LedgerEntry;
+import io.docfed.source.capture.OwnerWriter;
+import io.docfed.store.mysql.TestServer.Product;
+import io.docfed.store.mysql.protocol.MysqlConnection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The writer's side of amendments, with an account that has only the printed privileges. */
+@ParameterizedClass
+@EnumSource
+class AmendmentTest {
+  private static final DocumentId ID = DocumentId.of(1);
+  private static final RowSelection HEADER = RowSelection.ofKeys(ID, List.of(RowKey.ofHeader(ID)));
+  private static final List<RowChange> UPDATE =
+      List.of(new RowChange(0, Row.of(null, 10L), Row.of(null, 11L)));
+
+  @Parameter Product product;
+  private TestSource source;
+  private OwnerWriter writer;
+
+  private void openSource(String statements, String schemaYaml, String options) throws Exception {
+    source = new TestSource(TestServer.getShared(product), statements, schemaYaml, "");
+    source.configure(
+        "amendments: true,", PrerequisitesTest.createAccount(source) + "', " + options);
+    PrerequisitesTest.applyPrintedStatements(source);
+    PrerequisitesTest.applyPrintedStatements(source);
+    assertThat(source.getDatabase().checkPrerequisites(false))
+        .anyMatch(warning -> warning.contains("GRANT REFERENCES"));
+    writer = source.getDatabase().openWriter();
+    assertThat(writer.readLedger()).isEmpty();
+    assertThat(writer.tryUpdateLedger(List.of(), List.of())).isTrue();
+    source.load();
+  }
+
+  private void openOrders(String statements) throws Exception {
+    openSource(TestSource.ORDER_TABLES + statements, TestSource.ORDER_SCHEMA, "");
+  }
+
+  @AfterEach
+  void releaseSource() {
+    assertThat(writer.listPreparedNames()).isEmpty();
+    writer.close();
+    source.close();
+    assertThat(source.getDatabase().releaseResources())
+        .singleElement()
+        .asString()
+        .startsWith("dropped");
+  }
+
+  /** Runs capture meanwhile, as a prepare needs. */
+  private void prepare(OwnerWriter.Transaction transaction, String name) {
+    CompletableFuture<Void> prepare = CompletableFuture.runAsync(() -> transaction.prepare(name));
+    while (!prepare.isDone()) {
+      source.passBarrier();
+    }
+    if (prepare.isCompletedExceptionally()) {
+      throw (DocfedException) prepare.exceptionNow();
+    }
+  }
+
+  private void prepareUpdate(String name) {
+    try (OwnerWriter.Transaction transaction = writer.beginNamedTransaction(ID, name)) {
+      assertThat(transaction.lockRows(HEADER).values()).containsExactly(UPDATE.getFirst().before());
+      if (!transaction.tryWriteRows(UPDATE)) {
+        transaction.lockRows(RowSelection.ofDocument(ID));
+        transaction.writeRowsWithEffects(UPDATE);
+      }
+      assertThat(transaction.tryUpdateLedger(List.of(), List.of(new LedgerEntry(name, "é"))))
+          .isTrue();
+      prepare(transaction, name);
+    }
+  }
+
+  private static void assertRefusal(ThrowingCallable call, ErrorCode code, String text) {
+    assertThatThrownBy(call)
+        .hasMessageContaining(text)
+        .isInstanceOfSatisfying(
+            DocfedException.class, error -> assertThat(error.getCode()).isEqualTo(code));
+  }
+
+  @Test
+  void keepsItsLocksUntilAnyWriterFinishesItAndThenEchoes() throws Exception {
+    openOrders("");
+    prepareUpdate("first");
+    assertThat(writer.listPreparedNames()).containsExactly("first");
+    assertRefusal(() -> writer.beginTransaction(ID), ErrorCode.OVERLOADED, "lock");
+    assertRefusal(source.getDatabase()::releaseResources, ErrorCode.SOURCE_ERROR, "still prepared");
+    writer.finishPrepared("first", false);
+    writer.finishPrepared("first", true);
+    assertThat(source.readMirror()).contains("1|10");
+
+    prepareUpdate("second");
+    assertThat(writer.tryUpdateLedger(List.of(), List.of(new LedgerEntry("other", "")))).isTrue();
+    assertThat(writer.tryUpdateLedger(List.of(new LedgerEntry("other", "x")), List.of())).isFalse();
+    assertThat(writer.tryUpdateLedger(List.of(new LedgerEntry("other", "")), List.of())).isTrue();
+    source.resume();
+    // The first writer stays silent, like a paused node.
+    try (OwnerWriter successor = source.getDatabase().openWriter()) {
+      while (!successor.listPreparedNames().isEmpty()) {
+        try {
+          successor.finishPrepared("second", true);
+        } catch (DocfedException e) {
+          assertThat(e).hasMessageContaining("still holds");
+          Thread.sleep(500);
+        }
+      }
+    }
+    assertThat(source.readMirror()).contains("1|11");
+    assertThat(source.tokens).containsExactly("second");
+    assertThat(source.getStream().readLedger()).containsExactly(new LedgerEntry("second", "é"));
+  }
+
+  @Test
+  void yieldsToTheOwnersLockAndEchoesWithoutAWrite() throws Exception {
+    openOrders("");
+    try (MysqlConnection owner = source.server.connect(source.databaseName);
+        OwnerWriter.Transaction transaction = writer.beginNamedTransaction(ID, "check")) {
+      owner.execute("BEGIN; INSERT INTO items VALUES (1, 9, 9)");
+      assertRefusal(
+          () -> transaction.lockRows(RowSelection.ofDocument(ID)), ErrorCode.OVERLOADED, "lock");
+      owner.execute("COMMIT");
+      assertThat(transaction.lockRows(RowSelection.ofDocument(ID))).hasSize(4);
+      prepare(transaction, "check");
+    }
+    writer.finishPrepared("check", true);
+    source.assertMirrorEqualsOrders();
+    assertThat(source.tokens).containsExactly("check");
+  }
+
+  @Test
+  void locksTheDocumentForATriggerAndRefusesOneThatWritesAnother() throws Exception {
+    openOrders(
+        "CREATE TRIGGER t AFTER UPDATE ON orders FOR EACH ROW UPDATE items SET quantity = quantity + 1 WHERE id = IF(NEW.clerk = 'far', 2, 1)");
+    assertRefusal(() -> prepareUpdate("a"), ErrorCode.OVERLOADED, "further rows");
+    prepareUpdate("b");
+    writer.finishPrepared("b", true);
+    assertThat(source.readMirror()).contains("1|11", "1|1|6");
+    source.execute("UPDATE orders SET amount = 10, clerk = 'far' WHERE id = 1");
+    assertRefusal(() -> prepareUpdate("c"), ErrorCode.INVALID_REQUEST, "other documents");
+    source.assertMirrorEqualsOrders();
+  }
+
+  @Test
+  void listsWhatADeleteWouldDestroy() throws Exception {
+    openOrders(
+        """
+        CREATE TABLE files (id bigint, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE); INSERT INTO files VALUES (1), (1), (2);
+        CREATE TABLE stamps (id bigint); INSERT INTO stamps VALUES (1), (1), (1);
+        CREATE TRIGGER t AFTER DELETE ON orders FOR EACH ROW DELETE FROM stamps WHERE id = OLD.id""");
+    String triggerEffect = "rows of the tables that triggers or cascades change 3";
+    assertThat(listAffectedData())
+        .containsExactly(
+            "orders.clerk 1",
+            "rows of any table that refers to orders (GRANT REFERENCES ON *.* would tell) 0",
+            "rows of any table that refers to items (GRANT REFERENCES ON *.* would tell) 0",
+            triggerEffect);
+    source.execute("GRANT REFERENCES ON *.* TO " + source.databaseName);
+    assertThat(listAffectedData())
+        .containsExactly("orders.clerk 1", "rows of files 0", triggerEffect);
+    source.execute("GRANT SELECT ON files TO " + source.databaseName);
+    assertThat(listAffectedData())
+        .containsExactly("orders.clerk 1", "rows of files 2", triggerEffect);
+    source.assertMirrorEqualsOrders();
+  }
+
+  private List<String> listAffectedData() {
+    writer.reset();
+    try (OwnerWriter.Transaction transaction = writer.beginTransaction(ID)) {
+      List<String> lines =
+          transaction
+              .listAffectedData(
+                  new DocumentChange(ID, List.of(RowChange.deleteAll(0), RowChange.deleteAll(1))))
+              .stream()
+              .map(data -> data.describeLocation() + " " + data.rowCount())
+              .toList();
+      assertThat(transaction.lockRows(RowSelection.ofDocument(ID))).hasSize(3);
+      return lines;
+    }
+  }
+
+  /**
+   * Each case is a column's type, a field's type, a value that it holds, and one that it cannot.
+   */
+  @Test
+  void storesAValueExactlyOrRefusesIt() throws Exception {
+    String[][] cases = {
+      {"tinyint unsigned", "INTEGER", "255", "-1"},
+      {"year", "INTEGER", "2026", "26"},
+      {"bit(3)", "INTEGER", "5", "8"},
+      {"int", "VARCHAR", "-7", "007"},
+      {"decimal(6,1)", "DECIMAL(6,2)", "-1.50", "1.55"},
+      {"float", "DOUBLE", "0.1", "0.123456789"},
+      {"double", "DOUBLE", "1e-300", "NaN"},
+      {"char(3) CHARACTER SET latin1", "VARCHAR", "€'", "a "},
+      {"varchar(2) CHARACTER SET latin1", "VARCHAR", "\\ ", "Ж"},
+      {"varchar(2)", "VARCHAR", "😀 ", "ab "},
+      {"enum('2', '1')", "VARCHAR", "1", "3"},
+      {"set('a', 'b')", "VARCHAR[]", "[\"a\", \"b\"]", "[\"b\", \"a\"]"},
+      {"date CHECK (v12 > '2000-01-01')", "DATE", "2026-01-02", "1999-01-01"},
+      {"datetime(3)", "TIMESTAMP", "2026-10-25T01:30:00.125Z", "2026-10-25T00:30:00Z"},
+      {"timestamp NULL", "TIMESTAMP", "2026-01-01T00:00:01Z", "2026-01-01T00:00:01.5Z"},
+      {"timestamp NULL", "TIMESTAMP", "2030-01-01T00:00:00Z", "1960-01-01T00:00:00Z"},
+      {"time(1)", "VARCHAR", "-100:00:00.5", "1:00:00"},
+      {"json CHECK (json_length(v17) = 2)", "JSON", "{\"a\": [1, 2.5], \"b\": \"é\"}", "[]"},
+      {"boolean CHECK (v18 = 1)", "BOOLEAN", "true", "false"}
+    };
+    StringBuilder columns = new StringBuilder("CREATE TABLE orders (id int PRIMARY KEY");
+    StringBuilder fields = new StringBuilder("identity: {id: BIGINT}, fields: {");
+    for (int index = 0; index < cases.length; index++) {
+      columns.append(", v%d %s".formatted(index, cases[index][0]));
+      fields.append("v%d: '%s?', ".formatted(index, cases[index][1]));
+    }
+    openSource(columns + ")", fields + "}", "time_zone: Europe/Paris");
+    try (OwnerWriter.Transaction transaction = writer.beginTransaction(ID)) {
+      Row row = new Row(new Object[1 + cases.length]);
+      transaction.writeRowsWithEffects(List.of(new RowChange(0, null, row)));
+      for (int index = 0; index < cases.length; index++) {
+        var type = source.getSchema().getHeader().getField("v" + index).type();
+        RowChange refused =
+            new RowChange(
+                0, row, row.with(1 + index, ValueParser.parse("v", type, cases[index][3])));
+        assertRefusal(
+            () -> transaction.writeRowsWithEffects(List.of(refused)),
+            ErrorCode.INVALID_REQUEST,
+            "");
+        Row next = row.with(1 + index, ValueParser.parse("v", type, cases[index][2]));
+        transaction.writeRowsWithEffects(List.of(new RowChange(0, row, next)));
+        assertThat(transaction.lockRows(HEADER).values()).containsExactly(next);
+        row = next;
+      }
+      transaction.commit();
+    }
+    assertThat(source.readMirror()).singleElement().asString().doesNotContain("null", "invalid");
+  }
+}
