@@ -63,7 +63,7 @@ public final class CaptureNode implements Companion.Session {
         CaptureService.start(
             environment,
             node.name(),
-            topology.getReplicas(source.name(), 0).size() > 1,
+            topology.getReplicas(source.name(), node.shardIndex()).size() > 1,
             monitor::isShardLost,
             earlierDatabase);
     retentionStarter = current -> LogRetention.startIfNeeded(federation, current, node, transport);
@@ -86,9 +86,11 @@ public final class CaptureNode implements Companion.Session {
       Path directory,
       EarlierDatabase earlierDatabase) {
     boolean isNeeded =
-        node.shardIndex() == 0
-            && federation.listLiveSources().stream()
-                .anyMatch(source -> source.name().equals(node.source()));
+        federation.listLiveSources().stream()
+            .anyMatch(
+                source ->
+                    source.name().equals(node.source())
+                        && federation.getShards(source).getFirst().number() == node.shardIndex());
     return isNeeded
         ? Optional.of(
             new CaptureNode(federation, topology, node, transport, directory, earlierDatabase))

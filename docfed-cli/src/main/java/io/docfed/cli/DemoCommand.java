@@ -165,10 +165,7 @@ final class DemoCommand implements Callable<Integer> {
       databases.restart();
       return LocalCluster.openOnPort(path, port);
     }
-    return LocalCluster.create(
-        path,
-        createDatabases(databases),
-        new LocalLayout(port, null, null, null, null, null, null));
+    return LocalCluster.create(path, createDatabases(databases), LocalLayout.onPort(port));
   }
 
   /** Returns the federation file, which names the servers' ports and credentials. */

@@ -83,7 +83,8 @@ public interface CommitLog extends AutoCloseable {
    * Returns the next commits after a position. If there is none, waits for one for up to half a
    * second, and returns as soon as it is committed. Followers call this in a loop.
    *
-   * @param shardName the {@link Shard#name} whose commits and changes to return, or null for all
+   * @param shardName the {@link Shard#name} whose commits and changes to return, or null for all.
+   *     They include those of its ancestors, without the changes to other ids
    * @throws LogDivergedException if the log does not contain the position
    * @throws CommitsExpiredException if a later commit of the shard, or of any, has expired
    */

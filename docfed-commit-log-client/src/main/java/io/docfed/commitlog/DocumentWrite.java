@@ -2,6 +2,7 @@ package io.docfed.commitlog;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.docfed.model.catalog.ShardLineage;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
@@ -17,12 +18,12 @@ public record DocumentWrite(DocumentId documentId, AmendmentInfo info, List<Chan
   /** The id of the federation's document type. The encoding has one for each document. */
   private static final int TYPE_ID = 0;
 
-  /** Returns this write with only the parts at one shard. */
+  /** Returns this write with only the parts at one shard and its ancestors. */
   public DocumentWrite selectShard(String shardName) {
     return new DocumentWrite(
         documentId,
         info,
-        parts.stream().filter(part -> part.shardName().equals(shardName)).toList());
+        parts.stream().filter(part -> ShardLineage.inherits(shardName, part.shardName())).toList());
   }
 
   public Stream<ChangePart.Chunk> listChunks() {

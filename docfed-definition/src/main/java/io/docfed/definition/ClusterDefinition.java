@@ -128,7 +128,13 @@ public record ClusterDefinition(
         source ->
             source.withPlacement(
                 requireNonNull(rangesBySource.get(source.name())),
-                topology.getReplicas(source.name(), 0).size()));
+                topology
+                    .getReplicas(
+                        source.name(),
+                        requireNonNull(rangesBySource.get(source.name()))
+                            .getFirst()
+                            .getFirstLeafNumber())
+                    .size()));
   }
 
   /**
@@ -155,14 +161,22 @@ public record ClusterDefinition(
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst().orElse(null);
   }
 
-  /** Returns the next version, in which the placement controller changes only the nodes. */
+  /**
+   * Returns the next version, in which the placement controller changes only the nodes, and the
+   * ranges of the sources in {@code changedRanges}.
+   */
   public ClusterDefinition createSuccessor(
-      List<Topology.Node> nextNodes, List<String> steps, Instant time) {
+      List<Topology.Node> nextNodes,
+      Map<String, List<ShardRange>> changedRanges,
+      List<String> steps,
+      Instant time) {
+    Map<String, List<ShardRange>> nextRanges = new HashMap<>(rangesBySource);
+    nextRanges.putAll(changedRanges);
     return new ClusterDefinition(
         version + 1,
         new Origin(CONTROLLER_PREFIX + UUID.randomUUID(), time.toEpochMilli(), steps),
         federationText,
-        rangesBySource,
+        nextRanges,
         nextNodes,
         history);
   }

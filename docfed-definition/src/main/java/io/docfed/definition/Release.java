@@ -9,7 +9,10 @@ public final class Release {
    * A release that adds a stored format or a call between nodes raises this number, and uses the
    * addition only once the placement's feature level has reached it. It supports the level before.
    */
-  public static final int FEATURE_LEVEL = 1;
+  public static final int FEATURE_LEVEL = 2;
+
+  /** The level from which shards are split, and ranges rolled over. */
+  public static final int RESHARD_LEVEL = 2;
 
   private Release() {}
 

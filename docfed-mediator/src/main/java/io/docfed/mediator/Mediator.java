@@ -112,6 +112,14 @@ public final class Mediator implements AutoCloseable {
             sources.views()::predictLocation);
   }
 
+  /**
+   * Plans with the statistics of an earlier version, which reads the same rows, until they are
+   * refreshed.
+   */
+  public void inheritStatistics(Mediator previous) {
+    readers.inheritStatistics(previous.readers);
+  }
+
   public Federation getFederation() {
     return federation;
   }

@@ -10,6 +10,7 @@ public final class ClientCall {
   final long queryId;
   final boolean isIdempotent;
   final ResponseListener listener;
+  final DefinitionBinding binding;
   byte[] payload;
   int id;
   volatile @Nullable ClientConnection connection;
@@ -20,7 +21,9 @@ public final class ClientCall {
       Deadline deadline,
       long queryId,
       boolean isIdempotent,
-      ResponseListener listener) {
+      ResponseListener listener,
+      DefinitionBinding binding) {
+    this.binding = binding;
     this.isIdempotent = isIdempotent;
     this.queryId = queryId;
     this.method = method;

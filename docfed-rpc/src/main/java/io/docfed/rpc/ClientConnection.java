@@ -167,7 +167,7 @@ final class ClientConnection extends FramedConnection {
         .writeShort(call.method)
         .writeInt(Math.clamp(timeoutMillis, 0, Frames.NO_TIMEOUT))
         .writeLong(call.queryId)
-        .writeInt((int) transport.getBinding().getVersion())
+        .writeInt((int) call.binding.getVersion())
         .writeBytes(payload);
   }
 

@@ -4,11 +4,10 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**
@@ -20,29 +19,17 @@ import java.util.stream.Stream;
  * request that has been sent is never sent again here, except by {@link #sendIdempotent}.
  */
 public final class Peer implements AutoCloseable {
-  /** A tunnel or a shaper often limits each connection to less than the link. */
-  private static final int FILE_COPY_LINK_COUNT = 4;
-
   private static final Duration CLOSE_DELAY = Duration.ofHours(12);
 
   private final Transport transport;
   private final Topology.Node node;
-  private final Link interactive;
-  private final Link bulk;
-  private final Link transfer;
-  private final List<Link> fileCopies;
-  private final AtomicInteger fileCopyCallCount = new AtomicInteger();
+  final PeerLinks links;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
 
-  Peer(Transport transport, Topology.Node node, Outbox interactiveOutbox, Outbox bulkOutbox) {
+  Peer(Transport transport, Topology.Node node, PeerLinks links) {
     this.transport = transport;
     this.node = node;
-    interactive = new Link(transport, node, TrafficClass.INTERACTIVE, interactiveOutbox);
-    bulk = new Link(transport, node, TrafficClass.BULK, bulkOutbox);
-    transfer = new Link(transport, node, TrafficClass.TRANSFER, bulkOutbox);
-    fileCopies =
-        Stream.generate(() -> new Link(transport, node, TrafficClass.FILE_COPY, bulkOutbox))
-            .limit(FILE_COPY_LINK_COUNT)
-            .toList();
+    this.links = links;
   }
 
   public Topology.Node getNode() {
@@ -87,21 +74,17 @@ public final class Peer implements AutoCloseable {
         deadline,
         queryId,
         isIdempotent,
-        CallObservers.decorate(listener, queryId, node, method, payload.length));
+        CallObservers.decorate(listener, queryId, node, method, payload.length),
+        transport.getBinding());
   }
 
   private ClientCall startCall(TrafficClass trafficClass, ClientCall call) {
     Frames.checkPayloadSize(call.payload);
-    Link link =
-        switch (trafficClass) {
-          case INTERACTIVE -> interactive;
-          case BULK -> bulk;
-          case TRANSFER -> transfer;
-          case FILE_COPY ->
-              fileCopies.get(
-                  Math.floorMod(fileCopyCallCount.getAndIncrement(), FILE_COPY_LINK_COUNT));
-        };
-    link.startCall(call);
+    if (isClosed.get()) {
+      call.listener.onFailure(new PeerUnavailableException(node.name(), "the client is closed"));
+    } else {
+      links.selectLink(trafficClass).startCall(call);
+    }
     return call;
   }
 
@@ -147,21 +130,21 @@ public final class Peer implements AutoCloseable {
    * a new attempt at times, so a caller that avoids unavailable peers sees them return.
    */
   public boolean isAvailable() {
-    return interactive.isAvailable();
+    return links.interactive.isAvailable();
   }
 
   /** Returns whether nothing has arrived on the interactive connection since that nanoTime. */
   public boolean isSilentSince(long startNanos) {
-    return interactive.lastReadNanos - startNanos < 0;
+    return links.interactive.lastReadNanos - startNanos < 0;
   }
 
   /** Makes a running peer send a frame, however long its calls take. */
   public void sendPing() {
-    interactive.sendPing();
+    links.interactive.sendPing();
   }
 
   Stream<Link> streamQueryLinks() {
-    return Stream.of(interactive, bulk);
+    return Stream.of(links.interactive, links.bulk);
   }
 
   /** Closes this client once the calls in flight have had ample time to end. */
@@ -172,10 +155,9 @@ public final class Peer implements AutoCloseable {
 
   @Override
   public void close() {
-    interactive.close();
-    bulk.close();
-    transfer.close();
-    fileCopies.forEach(Link::close);
-    transport.removePeer(this);
+    if (!isClosed.getAndSet(true)) {
+      links.release();
+      transport.removePeer(this);
+    }
   }
 }

@@ -22,10 +22,14 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -56,6 +60,10 @@ public final class Transport implements AutoCloseable {
   private final @Nullable Transport parent;
   private final DefinitionBinding binding;
   private final Set<Peer> peers = ConcurrentHashMap.newKeySet();
+
+  /** The links of a predecessor's clients that no client of this transport has taken yet. */
+  private final Queue<PeerLinks> inheritedLinks = new ConcurrentLinkedQueue<>();
+
   private final Map<Topology.Node, AtomicLong> lastReadNanosByNode;
 
   /** Creates {@code threadCount} event loops, whose daemon threads start on first use. */
@@ -100,6 +108,18 @@ public final class Transport implements AutoCloseable {
    */
   public Transport bindTo(DefinitionBinding newBinding) {
     return new Transport(this, newBinding);
+  }
+
+  /**
+   * Lets each later client share the connections of one of the predecessor's clients for its node,
+   * which saves the handshakes. Closing such a client fails the calls in flight only if the other
+   * one is closed too.
+   */
+  public void inheritConnections(Transport predecessor) {
+    predecessor.peers.stream()
+        .map(peer -> peer.links)
+        .sorted(Comparator.comparingLong(links -> links.creationNanos))
+        .forEach(inheritedLinks::add);
   }
 
   /** Returns the transport that owns the event loops. */
@@ -157,7 +177,7 @@ public final class Transport implements AutoCloseable {
 
   /** Returns a new client for {@code node}, which lives at most as long as this transport. */
   public Peer connect(Topology.Node node) {
-    return createPeer(node, new Outbox(eventLoops.next(), null));
+    return createPeer(node, false, new Outbox(eventLoops.next(), null));
   }
 
   /**
@@ -167,13 +187,32 @@ public final class Transport implements AutoCloseable {
   public Peer connectPaced(Topology.Node node) {
     ownPacedPeerCount.incrementAndGet();
     return createPeer(
-        node, pacedOutboxes.get(pacedPeerCount.getAndIncrement() % pacedOutboxes.size()));
+        node, true, pacedOutboxes.get(pacedPeerCount.getAndIncrement() % pacedOutboxes.size()));
   }
 
-  private Peer createPeer(Topology.Node node, Outbox interactiveOutbox) {
-    Peer peer = new Peer(this, node, interactiveOutbox, new Outbox(eventLoops.next(), null));
+  private Peer createPeer(Topology.Node node, boolean isPaced, Outbox interactiveOutbox) {
+    PeerLinks links = takeInheritedLinks(node, isPaced);
+    if (links == null) {
+      links =
+          new PeerLinks(
+              getRoot(), node, isPaced, interactiveOutbox, new Outbox(eventLoops.next(), null));
+    }
+    Peer peer = new Peer(this, node, links);
     addPeer(peer);
     return peer;
+  }
+
+  private @Nullable PeerLinks takeInheritedLinks(Topology.Node node, boolean isPaced) {
+    synchronized (inheritedLinks) {
+      for (Iterator<PeerLinks> remaining = inheritedLinks.iterator(); remaining.hasNext(); ) {
+        PeerLinks links = remaining.next();
+        if (links.node.equals(node) && links.isPaced == isPaced && links.tryRetain()) {
+          remaining.remove();
+          return links;
+        }
+      }
+      return null;
+    }
   }
 
   private void addPeer(Peer peer) {

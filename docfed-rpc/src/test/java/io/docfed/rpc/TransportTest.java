@@ -40,6 +40,7 @@ class TransportTest {
   private static final int STREAM = 4;
   private static final int BLOCK_EVENT_LOOP = 5;
   private static final int QUERY_ID = 6;
+  private static final int VERSION = 7;
   private static final int ITEM_BYTES = 1 << 16;
   private static final byte[] MESSAGE = {1, 2, 3};
 
@@ -74,6 +75,7 @@ class TransportTest {
                   sentItemCount.incrementAndGet();
                 }
               })
+          .addInline(VERSION, call -> call.respond(Longs.toByteArray(call.getDefinitionVersion())))
           .addInline(BLOCK_EVENT_LOOP, call -> released.await())
           .addInline(QUERY_ID, call -> call.respond(Longs.toByteArray(call.getQueryId())));
   private Topology.Node node;
@@ -99,6 +101,37 @@ class TransportTest {
     released.countDown();
     clientTransport.close();
     serverTransport.close();
+  }
+
+  @Test
+  void successorSharesTheConnectionAndKeepsItsOwnVersion() throws InterruptedException {
+    Transport first = clientTransport.bindTo(DefinitionBinding.of(1));
+    Peer earlier = first.connect(node);
+    CompletableFuture<byte[]> hanging = new CompletableFuture<>();
+    earlier.send(
+        TrafficClass.INTERACTIVE,
+        HANG,
+        MESSAGE,
+        Deadline.createUnlimited(),
+        ResponseListener.createCompleting(hanging));
+    started.await();
+    Transport second = clientTransport.bindTo(DefinitionBinding.of(2));
+    second.inheritConnections(first);
+    peer = second.connect(node);
+    assertThat(
+            Longs.fromByteArray(
+                earlier.call(
+                    TrafficClass.INTERACTIVE, VERSION, MESSAGE, Deadline.createUnlimited())))
+        .isEqualTo(1);
+
+    first.close();
+    assertThatThrownBy(
+            () -> earlier.call(TrafficClass.INTERACTIVE, ECHO, MESSAGE, Deadline.createUnlimited()))
+        .hasMessageContaining("the client is closed");
+    assertThat(Longs.fromByteArray(call(VERSION))).isEqualTo(2);
+    assertThat(hanging).isNotDone();
+    second.close();
+    cancelled.await();
   }
 
   private byte[] call(int method) {

@@ -153,7 +153,7 @@ public final class ClientServer implements AutoCloseable {
                 new AccountEndpoints(accounts, () -> runtimes.getCurrent().getFederation())
                     .listRoutes(),
                 new CatalogEndpoints(runtimes::getCurrent).listRoutes(),
-                new ImportEndpoint(() -> runtimes.getCurrent().mediator()).listRoutes(),
+                new ImportEndpoint(runtimes).listRoutes(),
                 new FeedEndpoints(runtimes).listRoutes(),
                 new AlertEndpoints(
                         runtimes, commitLog.getRecords(), accounts, alerts.getWatcher(), tracker)

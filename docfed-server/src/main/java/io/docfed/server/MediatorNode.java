@@ -17,7 +17,6 @@ import io.docfed.mediator.query.EarlyReadPolicy;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.memory.MemoryPool;
-import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
@@ -67,8 +66,9 @@ public final class MediatorNode implements AutoCloseable {
   private record OpenRuntime(
       NodeDefinition definition,
       MediatorViews views,
+      Mediator mediator,
       Closer resources,
-      DefinitionBinding binding,
+      Transport transport,
       Consumer<NodeDefinition> adopter) {}
 
   private record RetiredRuntime(Closer resources, long retirementNanos) {}
@@ -157,8 +157,9 @@ public final class MediatorNode implements AutoCloseable {
           new OpenRuntime(
               definition,
               previous.views(),
+              previous.mediator(),
               previous.resources(),
-              previous.binding(),
+              previous.transport(),
               previous.adopter());
       LOG.info(
           "Node {} has adopted the replicas of version {}",
@@ -166,11 +167,11 @@ public final class MediatorNode implements AutoCloseable {
           definition.getVersion());
     } else if (previous == null || previous.definition().getVersion() != definition.getVersion()) {
       if (previous != null) {
-        previous.binding().setMayAdvance(false);
+        previous.transport().getBinding().setMayAdvance(false);
       }
       Closer resources = Closer.create();
       try {
-        current = openRuntime(definition, previous == null ? null : previous.views(), resources);
+        current = openRuntime(definition, previous, resources);
       } catch (IOException | RuntimeException e) {
         resources.close();
         throw e;
@@ -203,13 +204,16 @@ public final class MediatorNode implements AutoCloseable {
   }
 
   private OpenRuntime openRuntime(
-      NodeDefinition definition, @Nullable MediatorViews previousViews, Closer resources)
+      NodeDefinition definition, @Nullable OpenRuntime previous, Closer resources)
       throws IOException {
     Federation federation = definition.federation();
     Topology topology = getTopology(definition);
     ClusterDefinition.History history = definition.definition().history();
     Transport transport = host.bindTransport(definition.getVersion(), history.oldestSnapshot());
     resources.register(transport::close);
+    if (previous != null) {
+      transport.inheritConnections(previous.transport());
+    }
     CommitLog commitLog = logDecorator.apply(CommitLogs.connect(federation, topology, transport));
     resources.register(commitLog::close);
     // The last step that can fail and be repeated: the next ones stop the previous views.
@@ -225,7 +229,7 @@ public final class MediatorNode implements AutoCloseable {
             transport,
             directory.resolve("views"),
             BuildSettings.createDefault(),
-            previousViews);
+            previous == null ? null : previous.views());
     resources.register(views::close);
     Path temporaryDirectory =
         directory.resolve("tmp").resolve("version-" + definition.getVersion());
@@ -269,7 +273,11 @@ public final class MediatorNode implements AutoCloseable {
                   DefinitionStatus.createMonitor(host.getDefinitions(), published.definition())));
         };
 
-    if (previousViews != null) {
+    if (previous != null) {
+      sources.expectCaptureHandover();
+      if (history.oldestCompatibleVersion() <= previous.definition().getVersion()) {
+        mediator.inheritStatistics(previous.mediator());
+      }
       Deadline.after(VIEW_TIMEOUT).pollUntil(views::isReady);
     }
     transport.getBinding().setMayAdvance(true);
@@ -277,8 +285,9 @@ public final class MediatorNode implements AutoCloseable {
     return new OpenRuntime(
         definition,
         views,
+        mediator,
         resources,
-        transport.getBinding(),
+        transport,
         later -> {
           sources.adoptTopology(later.topology());
           transport.getBinding().advanceTo(later.getVersion());

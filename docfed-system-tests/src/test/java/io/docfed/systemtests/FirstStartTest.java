@@ -128,7 +128,7 @@ class FirstStartTest {
         LocalCluster.create(
             directory,
             Files.readString(cluster.resolvePath("federation.yaml")),
-            new LocalLayout(cluster.getFirstPort(), null, null, null, null, null, null))) {
+            LocalLayout.onPort(cluster.getFirstPort()))) {
       cluster.runCommand("cluster", "start").requireSuccess();
       cluster.runCommand("cluster", "status", "--wait").requireSuccess();
       new ClusterImport(local, local.getDirectory().getStartMarker())

@@ -81,7 +81,7 @@ public final class CustomsDocuments {
       @Override
       protected @Nullable Document computeNext() {
         for (long id = nextId; id <= lastId; id++) {
-          if (source.getShardNumber(id) != shard.number()) {
+          if (!shard.covers(id)) {
             id |= (1L << Source.STRIPE_BITS) - 1;
           } else if ((portMask >>> generator.generatePortIndex(id) & 1) != 0) {
             Document document = generatePart(source, id);

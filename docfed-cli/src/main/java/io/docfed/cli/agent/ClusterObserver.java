@@ -23,15 +23,23 @@ import io.docfed.definition.placement.NodeHealth;
 import io.docfed.definition.placement.NodeHealth.Condition;
 import io.docfed.definition.placement.PlacementState;
 import io.docfed.definition.placement.PortAssigner;
+import io.docfed.definition.placement.ReshardPlanner;
+import io.docfed.definition.placement.SourceState;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
+import io.docfed.model.config.ShardRangeReader;
+import io.docfed.model.id.IdRange;
+import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.SourceNodeStatus;
+import io.docfed.source.node.definition.RangeValidation;
 import io.docfed.view.node.ViewHostStatus;
 import io.docfed.view.node.ViewStatus;
 import java.time.Duration;
@@ -40,11 +48,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +65,14 @@ public final class ClusterObserver implements AutoCloseable {
   /** A longer time between two rounds is this process's pause, and no evidence about others. */
   private static final long MAX_ROUND_MILLIS = 5000;
 
-  private record Probe(Condition condition, String detail, boolean hasLongImport) {
+  /** Only a ready source node has a status. */
+  private record Probe(Condition condition, String detail, @Nullable SourceNodeStatus status) {
     Probe(Condition condition, String detail) {
-      this(condition, detail, false);
+      this(condition, detail, null);
+    }
+
+    boolean hasLongImport() {
+      return status != null && status.hasLongImport();
     }
   }
 
@@ -72,10 +83,13 @@ public final class ClusterObserver implements AutoCloseable {
   private final LogMembers logMembers;
   private final Map<Topology.Node, Peer> peers = new ConcurrentHashMap<>();
   private final Stopwatch roundStopwatch = Stopwatch.createUnstarted();
+  private final LoadMeter loads = new LoadMeter();
   private Map<String, NodeHealth> healthByNode = Map.of();
   private Map<String, NodeHealth> healthByHost = Map.of();
   private @Nullable NodeDefinition active;
   private @Nullable CommitLog shardLog;
+  private @Nullable Transport sourceTransport;
+  private @Nullable RemoteSources sourceClient;
   private @Nullable Snapshot previousHead;
 
   /** The transport must not be bound to a version. */
@@ -142,7 +156,8 @@ public final class ClusterObserver implements AutoCloseable {
             callInParallel(probed, node -> probeNode(node, definition.federation(), baseline)));
     for (Topology.Node learner : placement.listLearners()) {
       if (!members.contains(learner)) {
-        probes.put(learner, classifyLearner(learner, probes));
+        probes.put(
+            learner, classifyLearner(learner, placement.findReshard(learner) != null, probes));
       }
     }
     probes.forEach(
@@ -161,16 +176,76 @@ public final class ClusterObserver implements AutoCloseable {
         requireNonNull(peers.remove(node)).close();
       }
     }
-    Set<String> copyableSources =
-        definition.federation().getSources().stream()
-            .filter(source -> !source.store().getProperties().hasExternalDatabase())
-            .map(Source::name)
-            .collect(Collectors.toSet());
-    return new ClusterState(
-        placement, definition.getVersion(), members, copyableSources, nodes, hosts, reports);
+    Map<String, Long> servedCounts = new HashMap<>();
+    probes.forEach(
+        (node, probe) ->
+            Stream.ofNullable(probe.status())
+                .forEach(status -> servedCounts.put(node.name(), status.servedRequestCount())));
+    Map<String, SourceState> sources = new HashMap<>();
+    for (Source source : definition.federation().getSources()) {
+      sources.put(
+          source.name(),
+          new SourceState(
+              source.ranges(),
+              !source.store().getProperties().hasExternalDatabase(),
+              source.isManaged()
+                  && ShardRangeReader.supportsRanges(definition.federation().getSchema(), source),
+              null));
+    }
+    ClusterState cluster =
+        new ClusterState(
+            placement,
+            definition.getVersion(),
+            members,
+            sources,
+            loads.recordCounts(servedCounts, elapsedMillis),
+            nodes,
+            hosts,
+            reports);
+    sources.replaceAll(
+        (name, source) ->
+            ReshardPlanner.needsLargestId(cluster, name)
+                ? addLargestId(name, source, baseline)
+                : source);
+    return cluster;
   }
 
-  private static Probe classifyLearner(Topology.Node learner, Map<Topology.Node, Probe> probes) {
+  /** Without the id, the controller starts no rollover. */
+  private SourceState addLargestId(String sourceName, SourceState state, Snapshot snapshot) {
+    Federation federation = getDefinition().federation();
+    try {
+      return RangeValidation.findLargestId(
+              federation,
+              getSources(),
+              requireNonNull(federation.findSource(sourceName)),
+              IdRange.ALL,
+              snapshot,
+              Deadline.after(LOG_TIMEOUT))
+          .map(id -> state.withLargestId((Long) id.getStoredValue()))
+          .orElse(state);
+    } catch (DocfedException _) {
+      return state;
+    }
+  }
+
+  /** Returns the check that no id of a range that {@code proposed} adds is in use. */
+  RangeValidation createRangeValidation(Federation proposed) {
+    return new RangeValidation(
+        getDefinition().federation(), proposed, requireNonNull(shardLog), getSources());
+  }
+
+  private RemoteSources getSources() {
+    if (sourceClient == null) {
+      sourceTransport = transport.bindTo(DefinitionBinding.of(getDefinition().getVersion()));
+      sourceClient =
+          new RemoteSources(
+              getDefinition().federation(), getDefinition().topology(), sourceTransport);
+    }
+    return sourceClient;
+  }
+
+  private static Probe classifyLearner(
+      Topology.Node learner, boolean isInReshard, Map<Topology.Node, Probe> probes) {
     Probe own = requireNonNull(probes.get(learner));
     if (own.condition() == Condition.DIVERGED) {
       return new Probe(Condition.BLOCKED, own.detail());
@@ -180,8 +255,11 @@ public final class ClusterObserver implements AutoCloseable {
       return new Probe(Condition.CURRENT, own.detail());
     }
     // The import may have begun before the learner, and could then not commit after the promotion.
+    // A reshard ends the imports of all shards.
     boolean awaitsImport =
-        Maps.filterKeys(probes, NodeGroup.of(learner)::contains).values().stream()
+        Maps.filterKeys(probes, node -> isInReshard || NodeGroup.of(learner).contains(node))
+            .values()
+            .stream()
             .anyMatch(Probe::hasLongImport);
     return awaitsImport && own.condition() == Condition.CURRENT
         ? new Probe(Condition.CATCHING_UP, "it waits for the end of an import")
@@ -195,7 +273,7 @@ public final class ClusterObserver implements AutoCloseable {
         || active.getVersion()
             != definitions.getCommitLog().readHead(deadline).definitionVersion()) {
       NodeDefinition next = config.readActiveDefinition(definitions, deadline);
-      closeShardLog();
+      closeVersionClients();
       shardLog = CommitLogs.connectAsFollower(next.federation(), logTopology, transport);
       previousHead = null;
       active = next;
@@ -239,18 +317,23 @@ public final class ClusterObserver implements AutoCloseable {
     }
   }
 
-  /** A learner's shard may have been removed. */
+  /**
+   * A learner's shard may have been removed, or may be a new one, which has its parent's commits.
+   */
   private static long findLastCommit(Topology.Node node, Federation federation, Snapshot baseline) {
-    Source source = federation.findSource(requireNonNull(node.source()));
-    return source == null || source.readOnly() || node.shardIndex() >= source.getShardCount()
-        ? 0
-        : baseline.getLastCommit(federation.getShards(source).get(node.shardIndex()));
+    for (NodeGroup group = NodeGroup.of(node); group != null; group = group.findParent()) {
+      Shard shard = federation.findShard(requireNonNull(node.source()), group.shardIndex());
+      if (shard != null) {
+        return shard.source().readOnly() ? 0 : baseline.getLastCommit(shard);
+      }
+    }
+    return 0;
   }
 
   private static Probe classifySource(SourceNodeStatus status, long lastCommit) {
     if (status.state() == SourceNodeStatus.State.READY) {
       return status.appliedCommit() >= lastCommit
-          ? new Probe(Condition.CURRENT, status.reason(), status.hasLongImport())
+          ? new Probe(Condition.CURRENT, status.reason(), status)
           : new Probe(
               Condition.CATCHING_UP,
               "it has commit " + status.appliedCommit() + " of " + lastCommit);
@@ -295,15 +378,20 @@ public final class ClusterObserver implements AutoCloseable {
     return peers.computeIfAbsent(node, transport::connect);
   }
 
-  private void closeShardLog() {
+  private void closeVersionClients() {
     if (shardLog != null) {
       shardLog.close();
+    }
+    if (sourceClient != null) {
+      sourceClient.close();
+      requireNonNull(sourceTransport).close();
+      sourceClient = null;
     }
   }
 
   @Override
   public void close() {
-    closeShardLog();
+    closeVersionClients();
     logMembers.close();
     peers.values().forEach(Peer::close);
   }

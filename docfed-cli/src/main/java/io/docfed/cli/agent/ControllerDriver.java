@@ -10,16 +10,19 @@ import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.change.ChangeCoordinator;
 import io.docfed.definition.change.ChangeStateMachine;
 import io.docfed.definition.change.Quorum;
+import io.docfed.definition.change.Vote;
 import io.docfed.definition.placement.AgentReport;
 import io.docfed.definition.placement.ClusterState;
 import io.docfed.definition.placement.Move;
 import io.docfed.definition.placement.PlacementController;
 import io.docfed.definition.placement.PlacementLog;
 import io.docfed.definition.placement.PlacementState;
+import io.docfed.definition.placement.Reshard;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.source.node.definition.RangeValidation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -41,6 +44,9 @@ final class ControllerDriver {
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LOG_CHANGE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PROMOTION_TIMEOUT = Duration.ofSeconds(8);
+
+  /** Its vote reads the log from the horizon on. */
+  private static final Duration ROLLOVER_TIMEOUT = Duration.ofSeconds(20);
 
   /** A controller that has finished no round for this long lets another agent take over. */
   private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(30);
@@ -175,17 +181,32 @@ final class ControllerDriver {
       problems = List.of("the moves wait for the end of `docfed cluster apply`");
       return false;
     }
+    Reshard reshard = promotion.reshard();
     ClusterDefinition proposed =
-        active.definition().createSuccessor(promotion.nodes(), promotion.steps(), Instant.now());
+        active
+            .definition()
+            .createSuccessor(
+                promotion.nodes(),
+                reshard == null ? Map.of() : Map.of(reshard.source(), reshard.ranges()),
+                promotion.steps(),
+                Instant.now());
+    Map<String, Supplier<Vote>> localVoters = Map.of();
+    Duration timeout = PROMOTION_TIMEOUT;
+    if (reshard != null && reshard.findParent() == null) {
+      RangeValidation ranges = observer.createRangeValidation(reshard.applyTo(active.federation()));
+      localVoters =
+          Map.of("the check of the ids", () -> ranges.vote(Deadline.after(ROLLOVER_TIMEOUT)));
+      timeout = ROLLOVER_TIMEOUT;
+    }
     ChangeStateMachine.Finish finish =
         new ChangeCoordinator(
                 definitions,
                 new NodeDefinition(
                     proposed, active.federation(), new Topology(promotion.nodes()), true),
                 Lists.transform(promotion.voterNames(), Quorum::ofVoter),
-                Map.of(),
+                localVoters,
                 transport)
-            .run(Deadline.after(PROMOTION_TIMEOUT), PROMOTION_TIMEOUT, _ -> {});
+            .run(Deadline.after(timeout), PROMOTION_TIMEOUT, _ -> {});
     if (finish.outcome() != ChangeStateMachine.Outcome.ACTIVE) {
       problems =
           List.of("version " + proposed.version() + " is not active yet: " + finish.reason());
@@ -197,9 +218,16 @@ final class ControllerDriver {
   }
 
   private static void logMoves(PlacementState before, PlacementState after) {
-    Set<String> earlier = before.moves().stream().map(Move::describe).collect(Collectors.toSet());
-    Set<String> later = after.moves().stream().map(Move::describe).collect(Collectors.toSet());
+    Set<String> earlier = describeMoves(before);
+    Set<String> later = describeMoves(after);
     Sets.difference(earlier, later).forEach(move -> LOG.info("Ended: {}", move));
     Sets.difference(later, earlier).forEach(move -> LOG.info("Started: {}", move));
+  }
+
+  private static Set<String> describeMoves(PlacementState placement) {
+    return Stream.concat(
+            placement.moves().stream().map(Move::describe),
+            placement.reshards().stream().map(Reshard::describe))
+        .collect(Collectors.toSet());
   }
 }

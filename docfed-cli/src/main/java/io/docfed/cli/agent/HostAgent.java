@@ -63,6 +63,10 @@ public final class HostAgent {
   private final ControllerDriver controller;
   private volatile ClusterConfig config;
   private volatile @Nullable TimedReport lastReport;
+
+  /** Until when the files count as having the present members of the commit log. */
+  private volatile Deadline logNodesExpiry = Deadline.afterMillis(0);
+
   private List<Object> loadedState = List.of();
   private @Nullable ClusterDefinition followedVersion;
   private @Nullable PlacementState followedPlacement;
@@ -92,7 +96,10 @@ public final class HostAgent {
         new Routes()
             .addInline(
                 AgentCalls.REPORT_METHOD,
-                call -> call.respond(StoredJson.encode(agent.getReport())));
+                call -> call.respond(StoredJson.encode(agent.getReport())))
+            .addInline(
+                AgentCalls.LIST_LOG_NODES_METHOD,
+                call -> call.respond(StoredJson.encode(agent.getLogNodes())));
     HostCertificateFile.addRoutes(routes, agent.config.tls());
     try (RpcServer _ = agent.connection.getTransport().listen(node.node(), routes)) {
       LOG.info(
@@ -141,20 +148,42 @@ public final class HostAgent {
     return last.report().withController(controller.isControlling(), controller.getProblems());
   }
 
+  private Topology getLogNodes() {
+    return new Topology(
+        logNodesExpiry.isExpired()
+            ? List.of()
+            : config.getTopology().getNodes(Topology.Role.COMMIT_LOG));
+  }
+
+  /**
+   * The clients of its log cannot turn to another one. The watchdog restarts it, unless a shutdown
+   * hook runs.
+   */
+  private static void restartAgent(String reason) {
+    LOG.warn("The agent restarts, because {}", reason);
+    Runtime.getRuntime().halt(1);
+  }
+
   /** The nodes are supervised also while the commit log, which is among them, is down. */
-  private boolean superviseNodes() throws IOException {
+  private boolean superviseNodes() throws IOException, InterruptedException {
     PlacementState placement = null;
     try {
       placement = followPlacement();
     } catch (LogDivergedException e) {
-      // Its log clients refuse the restored log permanently. Without the shutdown hooks, the
-      // watchdog restarts it.
-      LOG.warn("The agent restarts, because {}", e.getMessage());
-      Runtime.getRuntime().halt(1);
+      restartAgent(String.valueOf(e.getMessage()));
     } catch (DocfedException e) {
       LOG.debug("Cannot read the placement: {}", e.getMessage());
+      if (PlacementFile.tryDiscoverLog(
+          directory.path(), config, directory.listAgents(config), connection.getTransport())) {
+        // They have read the same files.
+        new NodeProcesses(directory, config).stopNodes(directory.listLocalNodes(config));
+        restartAgent("all members of the commit log that it knew have been replaced");
+      }
     }
     reloadConfig();
+    if (placement != null) {
+      logNodesExpiry = Deadline.after(LOG_TIMEOUT);
+    }
     lastReport =
         new TimedReport(
             supervisor.reconcile(directory.addAuxiliaryNodes(config), placement),

@@ -9,6 +9,7 @@ import io.docfed.cli.cluster.LocalLayout;
 import io.docfed.cli.cluster.NodeProcesses;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.PlacementFile;
 import io.docfed.definition.Release;
 import io.docfed.definition.placement.AgentReport;
 import io.docfed.definition.placement.PlacementState;
@@ -156,7 +157,9 @@ final class NodeSupervisor {
       }
       Optional<ProcessHandle> process = processes.findAnyProcess(node.name());
       if (process.isPresent()) {
-        if (node.role() == Topology.Role.MEDIATOR
+        // No request uses a cancelled learner, and no version tells it to stop.
+        if (!PlacementFile.read(directory.path()).removed().contains(node)
+            || node.role() == Topology.Role.MEDIATOR
             || node.role() == Topology.Role.COMMIT_LOG
             || retirementEnds
                 .computeIfAbsent(node.name(), _ -> Deadline.after(RETIREMENT_TIMEOUT))

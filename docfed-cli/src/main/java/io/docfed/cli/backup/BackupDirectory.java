@@ -39,6 +39,19 @@ record BackupDirectory(ObjectStorage storage) {
     return new StoredObject(storage, name);
   }
 
+  /**
+   * Returns the file of the ancestor that the shard was split from after the backup, or else its
+   * own.
+   */
+  StoredObject findInheritedFile(Shard shard) throws IOException {
+    for (Shard ancestor : shard.listLineage()) {
+      if (getShardFile(ancestor).exists()) {
+        return getShardFile(ancestor);
+      }
+    }
+    return getShardFile(shard);
+  }
+
   StoredObject getShardFile(Shard shard) {
     return getFile(shard.getName() + ".shard.gz");
   }

@@ -113,6 +113,9 @@ public final class RecoverCommand implements Callable<Integer> {
             "--config differs from %s, which the cluster uses"
                 .formatted(directory.getFederationFile()));
       }
+      if (backup != null && !isDryRun) {
+        RestoreTargets.restorePlacement(directory, backup, "recover");
+      }
       return LocalCluster.open(directory.path());
     }
     String text;
@@ -125,9 +128,7 @@ public final class RecoverCommand implements Callable<Integer> {
           directory.path() + " holds no cluster, so pass --config or --from");
     }
     FederationLoader.parse(Objects.toString(federationFile, BackupDirectory.FEDERATION_NAME), text);
-    LocalLayout layout =
-        new LocalLayout(
-            port == null ? LocalLayout.DEFAULT_PORT : port, null, null, null, null, null, null);
+    LocalLayout layout = LocalLayout.onPort(port == null ? LocalLayout.DEFAULT_PORT : port);
     LocalCluster cluster = LocalCluster.create(directory.path(), text, layout);
     directory.getStartMarker().delete();
     return cluster;

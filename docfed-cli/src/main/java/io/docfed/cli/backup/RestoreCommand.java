@@ -8,7 +8,6 @@ import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
-import io.docfed.cli.node.PlacementFile;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
@@ -113,7 +112,8 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     String snapshot = backup.readSnapshot();
     if (restoresAllNodes) {
-      restorePlacement(backup);
+      RestoreTargets.restorePlacement(
+          ClusterDirectory.open(dataDirectory.getPath()), backup, "--all");
     }
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       ClusterConfig config = cluster.getConfig();
@@ -182,16 +182,6 @@ public final class RestoreCommand implements Callable<Integer> {
       System.err.printf(
           "warning: the databases of %s keep their parts of all amendments after this snapshot, and the other sources have lost theirs. Find those amendments in the audit log, and correct their documents before you confirm the users%n",
           String.join(", ", names));
-    }
-  }
-
-  /** The restored log has the replicas where they were at the backup, so those are to be filled. */
-  private void restorePlacement(BackupDirectory backup) throws IOException {
-    ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
-    PlacementFile placement = PlacementFile.read(backup.getPlacementFile());
-    if (!placement.equals(PlacementFile.read(directory.path()))) {
-      RestoreTargets.checkClusterIsStopped(directory, directory.loadConfig(), "--all");
-      placement.write(directory.path());
     }
   }
 

@@ -10,6 +10,7 @@ import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
+import io.docfed.cli.node.PlacementFile;
 import io.docfed.commitlog.raft.CommitLogBackup;
 import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Topology;
@@ -86,6 +87,19 @@ final class RestoreTargets implements AutoCloseable {
             "%s is running; %s needs the whole cluster stopped, also on %s"
                 .formatted(member.getName(), commandName, member.node().host()));
       }
+    }
+  }
+
+  /**
+   * The restored log has the shards and the replicas as they were at the backup, so those are to be
+   * filled.
+   */
+  static void restorePlacement(
+      ClusterDirectory directory, BackupDirectory backup, String commandName) throws IOException {
+    PlacementFile placement = PlacementFile.read(backup.getPlacementFile());
+    if (!placement.equals(PlacementFile.read(directory.path()))) {
+      checkClusterIsStopped(directory, directory.loadConfig(), commandName);
+      placement.write(directory.path());
     }
   }
 

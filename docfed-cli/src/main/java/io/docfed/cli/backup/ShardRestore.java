@@ -45,13 +45,13 @@ final class ShardRestore {
   private final Shard shard;
   private final StoredObject file;
 
-  ShardRestore(Context context, NodeConfig node, NodeDirectory directory) {
+  ShardRestore(Context context, NodeConfig node, NodeDirectory directory) throws IOException {
     this.context = context;
     this.node = node;
     this.directory = directory;
     schema = context.config().federation().getSchema();
     shard = RestoreTargets.getShard(context.config(), node);
-    file = context.backup().getShardFile(shard);
+    file = context.backup().findInheritedFile(shard);
   }
 
   NodeConfig getNode() {

@@ -9,6 +9,7 @@ import io.docfed.cli.placement.RebalanceCommand;
 import io.docfed.cli.placement.RenewCertificatesCommand;
 import io.docfed.cli.placement.RepairCommand;
 import io.docfed.cli.placement.ReplicaCommand;
+import io.docfed.cli.placement.SplitCommand;
 import io.docfed.cli.placement.UpgradeCommand;
 import io.docfed.cli.plan.PlanCommand;
 import io.docfed.rpc.Topology;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Parameters;
       ReplicaCommand.class,
       DrainCommand.class,
       RebalanceCommand.class,
+      SplitCommand.class,
       RepairCommand.class,
       UpgradeCommand.class,
       RenewCertificatesCommand.class,

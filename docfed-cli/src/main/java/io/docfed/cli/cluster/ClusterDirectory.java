@@ -238,16 +238,28 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
       return;
     }
     ClusterConfig config = ClusterConfig.loadWithoutFederation(getClusterFile());
-    try (Transport transport = new Transport(config.readCredentials(), 1);
-        CommitLog log = CommitLogs.connectWithoutFederation(config.getTopology(), transport)) {
+    try (Transport transport = new Transport(config.readCredentials(), 1)) {
+      if (!tryRefreshPlacement(config, transport)
+          && PlacementFile.tryDiscoverLog(path, config, listAgents(config), transport)) {
+        var _ =
+            tryRefreshPlacement(ClusterConfig.loadWithoutFederation(getClusterFile()), transport);
+      }
+    }
+  }
+
+  /** Without the log, the last known placement is the best that remains. */
+  private boolean tryRefreshPlacement(ClusterConfig config, Transport transport)
+      throws IOException {
+    try (CommitLog log = CommitLogs.connectWithoutFederation(config.getTopology(), transport)) {
       PlacementFile.refresh(
           path,
           new DefinitionLog(log),
           config.getTopology(),
           transport,
           Deadline.after(REFRESH_TIMEOUT));
+      return true;
     } catch (DocfedException _) {
-      // The last known placement is the best that remains.
+      return false;
     }
   }
 

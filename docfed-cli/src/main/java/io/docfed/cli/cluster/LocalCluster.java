@@ -138,7 +138,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new CommandException(
           "--port would move running nodes; run `docfed cluster down` first");
     }
-    LocalLayout layout = new LocalLayout(port, null, null, null, null, null, null);
+    LocalLayout layout = LocalLayout.onPort(port);
     checkPortsAreFree(layout.createNodes(previous.federation(), previous));
     DurableFiles.writeString(
         directory.getClusterFile(),

@@ -61,23 +61,9 @@ public record LocalLayout(
   /** View nodes take their ports from the top, so that they and the sources can both grow. */
   private static final int MAX_VIEW_NODES = 40;
 
-  public LocalLayout(
-      int port,
-      @Nullable Integer mediatorCount,
-      @Nullable Integer replicaCount,
-      @Nullable String mediatorHeap,
-      @Nullable String sourceHeap,
-      @Nullable Integer viewNodeCount,
-      @Nullable Integer viewReplicaCount) {
-    this(
-        port,
-        mediatorCount,
-        replicaCount,
-        mediatorHeap,
-        sourceHeap,
-        viewNodeCount,
-        viewReplicaCount,
-        null);
+  /** Returns the layout with the default counts and heaps. */
+  public static LocalLayout onPort(int port) {
+    return new LocalLayout(port, null, null, null, null, null, null, null);
   }
 
   public LocalLayout {
@@ -105,7 +91,7 @@ public record LocalLayout(
 
   /** Returns the layout that keeps the nodes of a cluster, and adds those of further shards. */
   public static LocalLayout keepNodes(ClusterConfig config) {
-    return new LocalLayout(getPort(config), null, null, null, null, null, null);
+    return onPort(getPort(config));
   }
 
   /** Returns the first mediator's HTTP port in a cluster that this class configured. */

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.NodeDirectory;
 import io.docfed.definition.Release;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -271,7 +273,14 @@ public final class NodeProcesses {
 
   /** Deletes the data of a node that has stopped permanently. Its log stays. */
   public void deleteNode(String nodeName) throws IOException {
-    DurableFiles.deleteDirectory(directory.getNodeDirectory(nodeName));
+    Path path = directory.getNodeDirectory(nodeName);
+    Path data = NodeDirectory.resolveDataDirectory(path);
+    if (Files.exists(data)) {
+      // A kill must not leave a part of the data, or the data without its identity file.
+      Files.move(data, path.resolve("deleted-" + UUID.randomUUID()));
+      DurableFiles.syncFile(path);
+    }
+    DurableFiles.deleteDirectory(path);
     for (Path file :
         List.of(
             getPidFile(nodeName),

@@ -99,7 +99,8 @@ final class ScaleCommand implements Callable<Integer> {
         null,
         null,
         viewNodeCount,
-        viewReplicaCount == null && changesViewReplicas ? Integer.valueOf(1) : viewReplicaCount);
+        viewReplicaCount == null && changesViewReplicas ? Integer.valueOf(1) : viewReplicaCount,
+        null);
   }
 
   /** Also completes an earlier command that was interrupted after its activation. */

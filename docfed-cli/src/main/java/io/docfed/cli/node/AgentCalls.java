@@ -6,7 +6,9 @@ import io.docfed.definition.StoredJson;
 import io.docfed.definition.placement.AgentReport;
 import io.docfed.model.Deadline;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.Topology;
 import io.docfed.rpc.TrafficClass;
+import java.util.List;
 
 /** The calls that a machine's agent answers. */
 public final class AgentCalls {
@@ -19,7 +21,20 @@ public final class AgentCalls {
   /** Takes a certificate for the machine's present key, as PEM text. */
   public static final int INSTALL_CERTIFICATE_METHOD = 412;
 
+  /**
+   * Takes nothing, and returns the commit log's members as JSON, or none unless the agent has just
+   * read the log.
+   */
+  public static final int LIST_LOG_NODES_METHOD = 413;
+
   private AgentCalls() {}
+
+  public static List<Topology.Node> listLogNodes(Peer agent, Deadline deadline) {
+    return StoredJson.decode(
+            agent.call(TrafficClass.INTERACTIVE, LIST_LOG_NODES_METHOD, new byte[0], deadline),
+            Topology.class)
+        .nodes();
+  }
 
   public static AgentReport fetchReport(Peer agent, Deadline deadline) {
     return StoredJson.decode(

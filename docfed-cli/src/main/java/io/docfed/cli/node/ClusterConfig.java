@@ -104,16 +104,18 @@ public record ClusterConfig(
     Federation declared = FederationLoader.parse(federationName, federationText);
     Map<String, ConfigNode> shards = root.getMap("shards");
     shards.forEach((name, entry) -> NodeConfig.getSource(declared, name, entry));
+    PlacementFile placement = PlacementFile.read(file.resolveSibling(""));
     Federation sharded =
         FederationLoader.applyPlacement(
             declared,
             source -> {
               ConfigNode entry = shards.get(source.name());
-              return entry == null
-                  ? source
-                  : source.withPlacement(
-                      ShardRangeReader.readRanges(entry, declared.getSchema(), source),
-                      source.replicaCount());
+              List<ShardRange> listed =
+                  entry == null
+                      ? source.ranges()
+                      : ShardRangeReader.readRanges(entry, declared.getSchema(), source);
+              return source.withPlacement(
+                  placement.applyToRanges(source.name(), listed), source.replicaCount());
             });
     Topology topology =
         new Topology(Lists.transform(readNodes(file, root, sharded), NodeConfig::node));
@@ -123,7 +125,10 @@ public record ClusterConfig(
             sharded,
             source ->
                 source.withPlacement(
-                    source.ranges(), topology.getReplicas(source.name(), 0).size()));
+                    source.ranges(),
+                    topology
+                        .getReplicas(source.name(), source.ranges().getFirst().getFirstLeafNumber())
+                        .size()));
     return create(file, root, new ClusterFiles(federationText, placed, topology));
   }
 

@@ -84,8 +84,7 @@ public record NodeConfig(
 
   /** Returns false for a source node whose shard the federation lacks. */
   static boolean hasShard(Federation federation, Topology.Node node) {
-    Source source = node.source() == null ? null : federation.findSource(node.source());
-    return node.source() == null || (source != null && node.shardIndex() < source.getShardCount());
+    return node.source() == null || federation.findShard(node.source(), node.shardIndex()) != null;
   }
 
   public NodeConfig withHeap(@Nullable String newHeap) {
@@ -128,7 +127,7 @@ public record NodeConfig(
     int shardCount =
         sourceName == null || federation == null
             ? FederationLoader.MAX_SHARDS
-            : getSource(federation, sourceName, entry).getShardCount();
+            : getSource(federation, sourceName, entry).ranges().getLast().getEndShardNumber();
     int shard = entry.find("shard").map(number -> number.asInt(0, shardCount - 1)).orElse(0);
     String heap = entry.find("heap").map(ConfigNode::asString).orElse(null);
     if (heap != null && !HEAP_SIZE.matcher(heap).matches()) {

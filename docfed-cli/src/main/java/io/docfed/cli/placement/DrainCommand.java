@@ -4,7 +4,6 @@ import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.io.CommandException;
 import io.docfed.definition.placement.ClusterState;
 import io.docfed.definition.placement.Host;
-import io.docfed.definition.placement.Move;
 import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -60,10 +59,12 @@ public final class DrainCommand implements Callable<Integer> {
       throw new CommandException("another command has ended the drain of " + hostName);
     }
     List<Topology.Node> nodes = new ArrayList<>(cluster.nodes());
-    for (Move move : cluster.placement().moves()) {
-      Stream.concat(Stream.ofNullable(move.learner()), Stream.ofNullable(move.replaced()))
-          .forEach(nodes::add);
-    }
+    nodes.addAll(cluster.placement().listLearners());
+    cluster
+        .placement()
+        .moves()
+        .forEach(move -> Stream.ofNullable(move.replaced()).forEach(nodes::add));
+    cluster.placement().reshards().forEach(reshard -> nodes.addAll(reshard.replaced()));
     if (cluster.reportsByHost().containsKey(hostName)) {
       nodes.addAll(cluster.placement().listRetiredNodes());
     }

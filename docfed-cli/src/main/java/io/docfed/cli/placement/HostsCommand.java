@@ -11,10 +11,12 @@ import io.docfed.definition.placement.ClusterState;
 import io.docfed.definition.placement.Host;
 import io.docfed.definition.placement.Move;
 import io.docfed.definition.placement.PlacementState;
+import io.docfed.definition.placement.Reshard;
 import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -102,10 +104,17 @@ public final class HostsCommand implements Callable<Integer> {
             .put("name", node.name())
             .put("source", node.source())
             .put("shard", node.shardIndex())
+            .put(
+                "bytes",
+                Optional.ofNullable(cluster.findLocalNode(node))
+                    .map(AgentReport.LocalNode::byteCount)
+                    .orElse(null))
             .put("state", formatCondition(cluster, node));
       }
     }
     Lists.transform(placement.moves(), Move::describe).forEach(root.putArray("moves")::add);
+    Lists.transform(placement.reshards(), Reshard::describe)
+        .forEach(root.putArray("reshards")::add);
     Lists.transform(placement.listRetiredNodes(), Topology.Node::name)
         .forEach(root.putArray("retired")::add);
     PlacementSession.describeActivity(cluster).forEach(root.putArray("activity")::add);

@@ -17,6 +17,7 @@ import io.docfed.definition.placement.Move;
 import io.docfed.definition.placement.PlacementLog;
 import io.docfed.definition.placement.PlacementRequests;
 import io.docfed.definition.placement.PlacementState;
+import io.docfed.definition.placement.Reshard;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -62,6 +63,7 @@ final class PlacementSession implements AutoCloseable {
               + directory.getHostsFile()
               + " and to each machine's directory, and run `docfed cluster start` there");
     }
+    directory.tryRefreshPlacement();
     connection = new ClusterConnection(directory.loadWrittenConfig());
     definitions =
         new DefinitionLog(
@@ -89,16 +91,14 @@ final class PlacementSession implements AutoCloseable {
             () -> HostsFile.createPlacement(directory, getConfig()), Deadline.after(LOG_TIMEOUT)));
   }
 
-  /** Stores the request's result, and returns the moves that it has added. */
+  /** Stores the request's result, and returns it. What it has added comes last. */
   @CanIgnoreReturnValue
-  List<Move> submit(Function<PlacementRequests, PlacementState> request) {
+  PlacementState submit(Function<PlacementRequests, PlacementState> request) {
     while (true) {
       ClusterState cluster = observe();
       PlacementState next = request.apply(new PlacementRequests(cluster, observer.getPorts()));
       if (placements.tryReplace(cluster.placement(), next, Deadline.after(LOG_TIMEOUT))) {
-        return next.moves().stream()
-            .filter(move -> !cluster.placement().moves().contains(move))
-            .toList();
+        return next;
       }
     }
   }
@@ -129,6 +129,22 @@ final class PlacementSession implements AutoCloseable {
     }
   }
 
+  /**
+   * Waits for the end of a move or a reshard, and throws unless the members then pass isApplied.
+   */
+  void awaitResult(
+      String task, Predicate<PlacementState> hasEnded, Predicate<List<Topology.Node>> isApplied)
+      throws IOException, InterruptedException {
+    ClusterState result = waitUntil(task, cluster -> hasEnded.test(cluster.placement()));
+    refreshPlacementFile();
+    if (!isApplied.test(result.nodes())) {
+      throw new CommandException(
+          "the move was cancelled, and the replicas are as before; the log of the agent on "
+              + result.placement().controllerHost()
+              + " has its steps");
+    }
+  }
+
   /** Returns the running moves, and what the agents wait for. */
   static List<String> describeActivity(ClusterState cluster) {
     List<String> lines = new ArrayList<>();
@@ -142,6 +158,16 @@ final class PlacementSession implements AutoCloseable {
                       || cluster.getHealth(learner).isCurrent()
                   ? "waiting for its activation"
                   : cluster.getHealth(learner).detail()));
+    }
+    for (Reshard reshard : cluster.placement().reshards()) {
+      lines.add(
+          reshard.describe()
+              + ": "
+              + reshard.learners().stream()
+                  .filter(learner -> !cluster.getHealth(learner).isCurrent())
+                  .map(learner -> learner.name() + ": " + cluster.getHealth(learner).detail())
+                  .findFirst()
+                  .orElse("waiting for its activation"));
     }
     new TreeMap<>(cluster.reportsByHost())
         .forEach(

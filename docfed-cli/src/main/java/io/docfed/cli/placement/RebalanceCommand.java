@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
 /** {@code docfed cluster rebalance}. */
 @Command(
     name = "rebalance",
-    description = "Move source replicas until the hosts are evenly filled.")
+    description = "Move source replicas until the hosts have similar sizes and loads.")
 public final class RebalanceCommand implements Callable<Integer> {
   @Mixin private DataDirectoryOption dataDirectory = new DataDirectoryOption();
   @Mixin private WaitOption waitOption = new WaitOption();

@@ -33,8 +33,19 @@ public final class RepairCommand implements Callable<Integer> {
           "The replicas that may be copied at one time. 0 pauses the controller's own moves.")
   private @Nullable Integer maxCopyCount;
 
+  @Option(
+      names = "--max-shard-mib",
+      paramLabel = "N",
+      description =
+          "The size at which a shard is split. The newest range rolls over at 75%% of it.")
+  private @Nullable Integer maxShardMib;
+
   @Override
   public Integer call() throws IOException {
+    if (maxShardMib != null && maxShardMib < 1) {
+      throw new CommandException(
+          "--max-shard-mib is " + maxShardMib + ", expected a positive number");
+    }
     if (maxCopyCount != null && (maxCopyCount < 0 || maxCopyCount > HostsFile.MAX_COPY_COUNT)) {
       throw new CommandException(
           "--max-copies is " + maxCopyCount + ", expected 0.." + HostsFile.MAX_COPY_COUNT);
@@ -42,13 +53,15 @@ public final class RepairCommand implements Callable<Integer> {
     Duration timeout =
         timeoutText == null ? null : ConfigNode.parse("--timeout", timeoutText).asDuration();
     try (PlacementSession session = new PlacementSession(dataDirectory.getPath())) {
-      session.submit(requests -> requests.setRepair(timeout, maxCopyCount));
+      session.submit(requests -> requests.setRepair(timeout, maxCopyCount, maxShardMib));
       PlacementState.RepairSettings settings = session.observe().placement().repair();
       System.out.println(
           "timeout: "
               + settings.timeoutMillis() / 1000
               + "s\nmax_copies: "
-              + settings.maxCopyCount());
+              + settings.maxCopyCount()
+              + "\nmax_shard_mib: "
+              + (settings.getMaxShardBytes() >> 20));
     }
     return 0;
   }

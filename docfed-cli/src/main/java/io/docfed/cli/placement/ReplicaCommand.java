@@ -1,9 +1,6 @@
 package io.docfed.cli.placement;
 
-import com.google.common.collect.Iterables;
 import io.docfed.cli.cluster.DataDirectoryOption;
-import io.docfed.cli.io.CommandException;
-import io.docfed.definition.placement.ClusterState;
 import io.docfed.definition.placement.Move;
 import io.docfed.definition.placement.PlacementRequests;
 import io.docfed.definition.placement.PlacementState;
@@ -51,7 +48,9 @@ public final class ReplicaCommand {
     runMove(dataDirectory, waitOption, requests -> requests.retireReplica(nodeName));
   }
 
-  @Command(name = "cancel", description = "Cancel the move that adds or replaces a node.")
+  @Command(
+      name = "cancel",
+      description = "Cancel the move or the split that adds a node, or the move that replaces it.")
   void cancelMove(
       @Mixin DataDirectoryOption dataDirectory, @Parameters(paramLabel = "NODE") String nodeName)
       throws IOException {
@@ -66,23 +65,15 @@ public final class ReplicaCommand {
       Function<PlacementRequests, PlacementState> request)
       throws IOException, InterruptedException {
     try (PlacementSession session = new PlacementSession(dataDirectory.getPath())) {
-      Move move = Iterables.getOnlyElement(session.submit(request));
+      Move move = session.submit(request).moves().getLast();
       System.out.println(move.describe());
-      if (!waitOption.shouldWait()) {
-        return;
-      }
-      ClusterState result =
-          session.waitUntil(
-              "Moving",
-              cluster ->
-                  cluster.placement().moves().stream()
-                      .noneMatch(other -> other.describe().equals(move.describe())));
-      session.refreshPlacementFile();
-      if (!move.isAppliedIn(result.nodes())) {
-        throw new CommandException(
-            "the move was cancelled, and the replicas are as before; the log of the agent on "
-                + result.placement().controllerHost()
-                + " has its steps");
+      if (waitOption.shouldWait()) {
+        session.awaitResult(
+            "Moving",
+            placement ->
+                placement.moves().stream()
+                    .noneMatch(other -> other.describe().equals(move.describe())),
+            move::isAppliedIn);
       }
     }
   }

@@ -49,7 +49,7 @@ public final class HostsFile {
   static PlacementState.RepairSettings readRepairSettings(ConfigNode root) {
     PlacementState.RepairSettings defaults = PlacementState.RepairSettings.DEFAULT;
     Optional<ConfigNode> section =
-        root.find("repair").map(node -> node.checkKeys("timeout", "max_copies"));
+        root.find("repair").map(node -> node.checkKeys("timeout", "max_copies", "max_shard_mib"));
     return new PlacementState.RepairSettings(
         section
             .flatMap(node -> node.find("timeout"))
@@ -58,6 +58,10 @@ public final class HostsFile {
         section
             .flatMap(node -> node.find("max_copies"))
             .map(node -> node.asInt(0, MAX_COPY_COUNT))
-            .orElse(defaults.maxCopyCount()));
+            .orElse(defaults.maxCopyCount()),
+        section
+            .flatMap(node -> node.find("max_shard_mib"))
+            .map(node -> node.asInt(1, Integer.MAX_VALUE))
+            .orElse(null));
   }
 }

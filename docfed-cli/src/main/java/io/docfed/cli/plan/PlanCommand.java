@@ -112,7 +112,8 @@ public final class PlanCommand implements Callable<Integer> {
             heaps.getMediatorHeap(),
             heaps.getSourceHeap(),
             null,
-            viewReplicaCount);
+            viewReplicaCount,
+            null);
     if (Files.exists(outputDirectory)) {
       throw new CommandException(
           outputDirectory + " exists, and may hold a cluster's keys; choose a new --output");

@@ -1,6 +1,8 @@
 package io.docfed.commitlog.client;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.CommitsExpiredException;
@@ -8,8 +10,12 @@ import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.ShardLineage;
 import io.docfed.rpc.DefinitionBinding;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a follower's pages, and checks them against its position and its definition. */
 record CommitPageReader(
@@ -37,11 +43,38 @@ record CommitPageReader(
                 page.records().stream(),
                 page.otherShardNames().stream(),
                 (record, names) ->
-                    decoder.decodeRecord(record).withOtherShardNames(Set.copyOf(names)))
+                    selectOwnIds(decoder.decodeRecord(record), query.shardName())
+                        .withOtherShardNames(Set.copyOf(names)))
             .toList(),
         page.end(),
         page.horizon(),
         page.headNumber());
+  }
+
+  /** An ancestor's commit stays in the page even without a change, because snapshots name it. */
+  private Commit selectOwnIds(Commit commit, @Nullable String shardName) {
+    if (shardName == null || ShardLineage.findParentName(shardName) == null) {
+      return commit;
+    }
+    Shard shard = tracker.getShard(shardName);
+    List<Commit.Amendment> amendments =
+        commit.amendments().stream()
+            .filter(amendment -> shard.covers(amendment.documentId()))
+            .toList();
+    return switch (commit) {
+      case Commit.Transaction _ ->
+          new Commit.Transaction(commit.position(), commit.time(), amendments);
+      case Commit.Capture capture ->
+          new Commit.Capture(commit.position(), commit.time(), capture.sourceName(), amendments);
+      case Commit.BulkCapture capture ->
+          new Commit.BulkCapture(
+              commit.position(),
+              commit.time(),
+              capture.sourceName(),
+              capture.idBounds(),
+              Iterables.filter(capture.changes(), part -> shard.covers(part.change().id())));
+      case Commit.Import _, Commit.Baseline _, Commit.Fence _, Commit.DefinitionChange _ -> commit;
+    };
   }
 
   /** A follower whose node is unaffected by a new definition goes on within milliseconds. */

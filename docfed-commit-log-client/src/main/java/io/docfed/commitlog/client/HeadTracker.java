@@ -1,5 +1,10 @@
 package io.docfed.commitlog.client;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
@@ -16,14 +21,18 @@ import io.docfed.rpc.DefinitionBinding;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The newest head that a client has read. Leaders send only the difference from it. */
 final class HeadTracker {
   private static final Duration ADVANCE_TIMEOUT = Duration.ofSeconds(5);
 
-  private final Map<String, Integer> shardIndexes;
+  private final Map<String, Shard> shardsByName;
+
+  /**
+   * For each shard's name, and each split one's: the indexes of the shards that have its commits.
+   */
+  private final ListMultimap<String, Integer> indexesByName = ArrayListMultimap.create();
 
   private final @Nullable Schema schema;
   private final DefinitionBinding binding;
@@ -35,14 +44,14 @@ final class HeadTracker {
   HeadTracker(@Nullable Federation federation, DefinitionBinding binding) {
     this.binding = binding;
     schema = federation == null ? null : federation.getSchema();
-    shardIndexes =
-        federation == null
-            ? Map.of()
-            : federation.getShards().stream()
-                .collect(Collectors.toMap(Shard::getName, Shard::index));
+    shardsByName =
+        federation == null ? Map.of() : Maps.uniqueIndex(federation.getShards(), Shard::getName);
+    for (Shard shard : shardsByName.values()) {
+      shard.listLineage().forEach(ancestor -> indexesByName.put(ancestor.getName(), shard.index()));
+    }
     head =
         new LogHead(
-            new Snapshot(0, new long[shardIndexes.size()]),
+            new Snapshot(0, new long[shardsByName.size()]),
             LogPosition.START,
             0,
             0,
@@ -55,6 +64,11 @@ final class HeadTracker {
   /** Returns null for a client without a federation. */
   @Nullable Schema getSchema() {
     return schema;
+  }
+
+  Shard getShard(String name) {
+    return requireNonNull(
+        shardsByName.get(name), () -> "the client's federation has no shard " + name);
   }
 
   DefinitionBinding getBinding() {
@@ -144,16 +158,15 @@ final class HeadTracker {
 
   Snapshot createSnapshot(long number, Map<String, Long> lastCommitByShard) {
     return fillSnapshot(
-        number, new long[shardIndexes.size()], lastCommitByShard, head.snapshot().recentChanges());
+        number, new long[shardsByName.size()], lastCommitByShard, head.snapshot().recentChanges());
   }
 
   private Snapshot fillSnapshot(
       long number, long[] lastCommits, Map<String, Long> updates, RecentChanges recentChanges) {
     updates.forEach(
         (shardName, lastCommit) -> {
-          Integer index = shardIndexes.get(shardName);
-          if (index != null) {
-            lastCommits[index] = lastCommit;
+          for (int index : indexesByName.get(shardName)) {
+            lastCommits[index] = Math.max(lastCommits[index], lastCommit);
           }
         });
     return new Snapshot(number, lastCommits, recentChanges);

@@ -1,7 +1,5 @@
 package io.docfed.commitlog.protocol;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.docfed.commitlog.AmendmentInfo;
@@ -9,6 +7,7 @@ import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
+import io.docfed.model.catalog.ShardLineage;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
@@ -43,7 +42,7 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
     /** Returns a range that contains every changed id. */
     IdRange idBounds();
 
-    /** Returns the body without the data of other shards. */
+    /** Returns the body with only the data of the shard and its ancestors. */
     default Body selectShard(String shardName) {
       return this;
     }
@@ -147,7 +146,10 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
     @Override
     public BulkCapture selectShard(String shardName) {
       return new BulkCapture(
-          uploadId, sourceName, Maps.filterKeys(chunkCountsByShard, shardName::equals), idBounds);
+          uploadId,
+          sourceName,
+          Maps.filterKeys(chunkCountsByShard, name -> ShardLineage.inherits(shardName, name)),
+          idBounds);
     }
 
     @Override
@@ -176,7 +178,9 @@ public record CommitRecord(LogPosition position, long wallMillis, Body body) {
     @Override
     public Import selectShard(String shardName) {
       return new Import(
-          id, Map.of(shardName, requireNonNull(manifestsByShard.get(shardName))), idBounds);
+          id,
+          Maps.filterKeys(manifestsByShard, name -> ShardLineage.inherits(shardName, name)),
+          idBounds);
     }
 
     @Override

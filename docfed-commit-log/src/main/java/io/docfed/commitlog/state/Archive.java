@@ -11,6 +11,7 @@ import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Query;
+import io.docfed.model.catalog.ShardLineage;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
@@ -92,7 +93,10 @@ public final class Archive {
         : position.matchesChecksum(record.position().checksum());
   }
 
-  /** Returns the numbers of the first limit commits above afterNumber at a shard, or at any. */
+  /**
+   * Returns the numbers of the first limit commits above afterNumber at a shard and its ancestors,
+   * or at any.
+   */
   public List<Long> listCommits(@Nullable String shardName, long afterNumber, int limit) {
     long lastNumber = getLastCommit(shardName);
     if (lastNumber <= afterNumber) {
@@ -107,6 +111,17 @@ public final class Archive {
           .boxed()
           .toList();
     }
+    String parentName = ShardLineage.findParentName(shardName);
+    List<Long> inherited =
+        parentName == null ? List.of() : listCommits(parentName, afterNumber, limit);
+    List<Long> own = listOwnCommits(shardName, afterNumber, lastNumber, limit);
+    return inherited.isEmpty()
+        ? own
+        : Stream.concat(inherited.stream(), own.stream()).sorted().distinct().limit(limit).toList();
+  }
+
+  private List<Long> listOwnCommits(
+      String shardName, long afterNumber, long lastNumber, int limit) {
     List<Long> recent = recentCommits.listCommits(shardName, afterNumber + 1, lastNumber, limit);
     return recent != null
         ? recent
@@ -150,11 +165,11 @@ public final class Archive {
         .isEmpty();
   }
 
-  /** Returns the last commit that touched a shard, or any shard, or 0. */
+  /** Returns the last commit that touched a shard or its ancestors, or any shard, or 0. */
   public long getLastCommit(@Nullable String shardName) {
     return shardName == null
         ? state.position.number()
-        : state.lastCommitByShard.getOrDefault(shardName, 0L);
+        : ShardLineage.findMaxValue(state.lastCommitByShard, shardName);
   }
 
   /** Returns each shard's last commit up to number, or 0. The number must not have expired. */

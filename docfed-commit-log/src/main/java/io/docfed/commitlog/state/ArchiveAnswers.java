@@ -11,6 +11,7 @@ import io.docfed.commitlog.protocol.HeadUpdate;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.ShardLineage;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteReader;
@@ -215,7 +216,9 @@ public final class ArchiveAnswers {
   private static List<String> listOtherShards(CommitRecord.Body body, @Nullable String shardName) {
     return shardName == null
         ? List.of()
-        : body.getShardNames().stream().filter(name -> !name.equals(shardName)).toList();
+        : body.getShardNames().stream()
+            .filter(name -> !ShardLineage.inherits(shardName, name))
+            .toList();
   }
 
   private static CommitRecord.Body selectFirstDocument(CommitRecord.Body body) {

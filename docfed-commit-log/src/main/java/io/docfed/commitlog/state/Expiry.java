@@ -1,5 +1,6 @@
 package io.docfed.commitlog.state;
 
+import io.docfed.model.catalog.ShardLineage;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
@@ -22,7 +23,7 @@ record Expiry(long number, long deletedNumber, Map<String, Long> lastCommitBySha
   /** Returns the least position after which a follower of the shard, or of all, lacks no commit. */
   long getOldestPosition(@Nullable String shardName) {
     return shardName != null
-        ? lastCommitByShard.getOrDefault(shardName, 0L)
+        ? ShardLineage.findMaxValue(lastCommitByShard, shardName)
         : lastCommitByShard.values().stream().reduce(0L, Math::max);
   }
 

@@ -12,6 +12,7 @@ import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.Release;
 import io.docfed.definition.placement.PlacementLog;
 import io.docfed.definition.placement.PlacementState;
+import io.docfed.definition.placement.Reshard;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -228,21 +229,30 @@ public final class DefinitionHost implements AutoCloseable {
     }
   }
 
-  /** A learner runs under the active definition, and is in no topology but its own. */
+  /**
+   * A learner runs under the active definition, and is in no topology but its own. Only its own
+   * federation has a new shard.
+   */
   private NodeDefinition addOwnLearner(NodeDefinition definition) {
     if (definition.runsNode(bootstrap.nodeName())) {
       return definition;
     }
     Topology.Node own = bootstrap.getNode();
     PlacementState placement = new PlacementLog(definitions.getCommitLog()).findState(lifetime);
-    if (placement == null
-        || !placement.listLearners().contains(own)
-        || !definition.definition().hasShardOf(own)) {
+    if (placement == null || !placement.listLearners().contains(own)) {
+      return definition;
+    }
+    Reshard reshard = placement.findReshard(own);
+    if (reshard == null
+        ? !definition.definition().hasShardOf(own)
+        : !reshard
+            .baseRanges()
+            .equals(definition.definition().rangesBySource().get(reshard.source()))) {
       return definition;
     }
     return new NodeDefinition(
         definition.definition(),
-        definition.federation(),
+        reshard == null ? definition.federation() : reshard.applyTo(definition.federation()),
         new Topology(
             Stream.concat(definition.topology().nodes().stream(), Stream.of(own)).toList()),
         definition.changesOnlyReplicas());

@@ -14,11 +14,18 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 public final class OtherReplicas {
   private final Topology.Node own;
+  private final NodeGroup group;
   private final Transport transport;
   private final List<Topology.Node> nodes = new CopyOnWriteArrayList<>();
   private final List<Peer> peers = new CopyOnWriteArrayList<>();
 
   public OtherReplicas(Topology topology, Topology.Node own, Transport transport) {
+    this(topology, own, NodeGroup.of(own), transport);
+  }
+
+  /** Follows the nodes of {@code group} instead of the node's own. */
+  public OtherReplicas(Topology topology, Topology.Node own, NodeGroup group, Transport transport) {
+    this.group = group;
     this.own = own;
     this.transport = transport;
     update(topology);
@@ -35,7 +42,7 @@ public final class OtherReplicas {
   public synchronized void update(Topology topology) {
     List<Topology.Node> current =
         topology.nodes().stream()
-            .filter(NodeGroup.of(own)::contains)
+            .filter(group::contains)
             .filter(replica -> !replica.name().equals(own.name()))
             .toList();
     for (Topology.Node node : current) {

@@ -3,7 +3,6 @@ package io.docfed.definition.placement;
 import io.docfed.rpc.Topology;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +10,15 @@ import org.jspecify.annotations.Nullable;
  * then the nodes were probed. Any part may be outdated.
  *
  * @param nodes those of the definition, and the commit log's
- * @param copyableSources those whose stores docfed creates itself
+ * @param loadByNode the subqueries a second that each source node has lately answered
  * @param reportsByHost of the agents that have answered
  */
 public record ClusterState(
     PlacementState placement,
     long version,
     List<Topology.Node> nodes,
-    Set<String> copyableSources,
+    Map<String, SourceState> sourcesByName,
+    Map<String, Double> loadByNode,
     Map<String, NodeHealth> healthByNode,
     Map<String, NodeHealth> healthByHost,
     Map<String, AgentReport> reportsByHost) {
@@ -39,6 +39,13 @@ public record ClusterState(
     return listMembers(NodeGroup.of(node)).stream().filter(peer -> !peer.equals(node)).toList();
   }
 
+  /** Returns the members that a learner copies: its shard's, or else its parent's. */
+  List<Topology.Node> listOrigins(Topology.Node learner) {
+    NodeGroup parent = NodeGroup.of(learner).findParent();
+    List<Topology.Node> peers = listPeers(learner);
+    return peers.isEmpty() && parent != null ? listMembers(parent) : peers;
+  }
+
   public List<Topology.Node> listNodesOnHost(String hostName) {
     return nodes.stream().filter(node -> node.host().equals(hostName)).toList();
   }
@@ -57,9 +64,10 @@ public record ClusterState(
 
   /** Returns whether a learner can get the group's data by itself. */
   boolean isCopyable(NodeGroup group) {
+    SourceState source = group.source() == null ? null : sourcesByName.get(group.source());
     return group.role() == Topology.Role.VIEW
         || group.role() == Topology.Role.COMMIT_LOG
-        || (group.source() != null && copyableSources.contains(group.source()));
+        || (source != null && source.isCopyable());
   }
 
   String getSite(Topology.Node node) {
@@ -67,7 +75,7 @@ public record ClusterState(
     return host == null ? "" : host.site();
   }
 
-  AgentReport.@Nullable LocalNode findLocalNode(Topology.Node node) {
+  public AgentReport.@Nullable LocalNode findLocalNode(Topology.Node node) {
     AgentReport report = reportsByHost.get(node.host());
     return report == null ? null : report.nodesByName().get(node.name());
   }

@@ -4,6 +4,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import io.docfed.model.catalog.ShardLineage;
+import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.config.ConfigException;
 import io.docfed.rpc.Topology;
 import java.util.ArrayList;
@@ -22,11 +24,22 @@ final class LearnerPlacer {
   /** A store needs room for merges, and for the commits that arrive during its copy. */
   private static final double SPACE_FACTOR = 1.25;
 
+  /** Fewer subqueries a second, at all shards together, say nothing about the traffic. */
+  private static final double MIN_LOAD = 20;
+
   private final ClusterState cluster;
   private final PlacementState.Builder next;
   private final PortAssigner ports;
   private final Map<NodeGroup, Long> bytesByGroup = new HashMap<>();
   private final ListMultimap<String, Topology.Node> nodesByHost;
+  private final Map<NodeGroup, Double> loadByGroup = new HashMap<>();
+
+  /** The bytes that one subquery a second weighs as much as. */
+  private final double bytesPerLoad;
+
+  /** The learners of a reshard that is being planned. */
+  private final List<Topology.Node> plannedLearners = new ArrayList<>();
+
   private final Set<String> reservedSources = new HashSet<>();
 
   LearnerPlacer(ClusterState cluster, PlacementState.Builder next, PortAssigner ports) {
@@ -39,6 +52,23 @@ final class LearnerPlacer {
       AgentReport.LocalNode local = cluster.findLocalNode(node);
       bytesByGroup.merge(NodeGroup.of(node), local == null ? 0 : local.byteCount(), Math::max);
     }
+    // Clients spread a shard's subqueries over its replicas, also over one that has just moved.
+    Multimaps.index(cluster.nodes(), NodeGroup::of)
+        .asMap()
+        .forEach(
+            (group, members) ->
+                loadByGroup.put(
+                    group,
+                    members.stream()
+                        .mapToDouble(node -> cluster.loadByNode().getOrDefault(node.name(), 0.0))
+                        .average()
+                        .orElse(0)));
+    double load = cluster.loadByNode().values().stream().mapToDouble(Double::doubleValue).sum();
+    bytesPerLoad =
+        load < MIN_LOAD
+            ? 0
+            : sumBytes(cluster.nodes().stream().filter(node -> node.source() != null).toList())
+                / load;
   }
 
   /** Returns why the host may never hold the group's data, or null. */
@@ -91,7 +121,7 @@ final class LearnerPlacer {
         .sorted(
             Comparator.<Host>comparingLong(host -> countInSite(group, replaced, host.site()))
                 .thenComparingInt(Host::failedCopyCount)
-                .thenComparingDouble(host -> getUtilization(host, getBytes(group)))
+                .thenComparingDouble(host -> getUtilization(host, getWeight(group)))
                 .thenComparingDouble(host -> listFutureNodes(host).size() / host.capacity())
                 .thenComparing(Host::name))
         .toList();
@@ -101,7 +131,9 @@ final class LearnerPlacer {
   String describeShortage(NodeGroup group) {
     List<String> reasons =
         next.hosts.stream()
-            .filter(host -> findAuthorityRefusal(group, host) == null)
+            .filter(
+                host ->
+                    findAuthorityRefusal(group, host) == null && findRefusal(group, host) != null)
             .map(host -> host.name() + ": " + findRefusal(group, host))
             .limit(5)
             .toList();
@@ -110,22 +142,48 @@ final class LearnerPlacer {
         + (reasons.isEmpty() ? "" : " (" + String.join("; ", reasons) + ")");
   }
 
-  /** Counts the group's members in the site, apart from {@code replaced}. */
+  /** Counts the group's members and planned learners in the site, apart from {@code replaced}. */
   long countInSite(NodeGroup group, Topology.@Nullable Node replaced, String site) {
-    return cluster.listMembers(group).stream()
+    return Stream.concat(
+            cluster.listMembers(group).stream(), plannedLearners.stream().filter(group::contains))
         .filter(node -> !node.equals(replaced) && cluster.getSite(node).equals(site))
         .count();
   }
 
   /**
-   * Returns the bytes that the host will hold after the running moves, for each unit of capacity.
+   * Returns the weight that the host will hold after the running moves, for each unit of capacity.
    */
-  double getUtilization(Host host, long addedBytes) {
-    return (sumBytes(listFutureNodes(host)) + addedBytes) / host.capacity();
+  double getUtilization(Host host, double addedWeight) {
+    return (listFutureNodes(host).stream().mapToDouble(node -> getWeight(NodeGroup.of(node))).sum()
+            + addedWeight)
+        / host.capacity();
   }
 
-  long getBytes(NodeGroup group) {
-    return bytesByGroup.getOrDefault(group, 0L);
+  /**
+   * Returns a replica's bytes plus its load. The load of all sources weighs as much as their bytes.
+   */
+  double getWeight(NodeGroup group) {
+    NodeGroup parent = group.findParent();
+    return parent != null && !loadByGroup.containsKey(group)
+        ? getWeight(parent) / 2
+        : getBytes(group) + bytesPerLoad * loadByGroup.getOrDefault(group, 0.0);
+  }
+
+  private long getBytes(NodeGroup group) {
+    NodeGroup parent = group.findParent();
+    return bytesByGroup.getOrDefault(group, parent == null ? 0 : getBytes(parent) / 2);
+  }
+
+  /**
+   * Returns whether replacing the node by one in the site would end the log's tolerance of a site's
+   * loss.
+   */
+  boolean givesSiteMostOfTheLog(Topology.Node replaced, String site) {
+    NodeGroup group = NodeGroup.of(replaced);
+    return replaced.role() == Topology.Role.COMMIT_LOG
+        && 2 * (countInSite(group, replaced, site) + 1) > cluster.listMembers(group).size()
+        && next.hosts.stream().filter(host -> !host.draining()).map(Host::site).distinct().count()
+            >= Host.MIN_TOLERANT_SITE_COUNT;
   }
 
   boolean hasMove(NodeGroup group) {
@@ -134,14 +192,18 @@ final class LearnerPlacer {
 
   /** Returns whether a learner occupies the host's disk and link. */
   boolean isCopyingTo(Host host) {
-    return listLearners(host).stream().anyMatch(this::isCopying);
+    return listCopies().anyMatch(learner -> learner.host().equals(host.name()));
   }
 
   long countCopies() {
+    return listCopies().count();
+  }
+
+  /** Omits the reshards, which must not delay a repair. */
+  private Stream<Topology.Node> listCopies() {
     return next.moves.stream()
         .flatMap(move -> Stream.ofNullable(move.learner()))
-        .filter(this::isCopying)
-        .count();
+        .filter(this::isCopying);
   }
 
   private boolean isCopying(Topology.Node learner) {
@@ -150,8 +212,53 @@ final class LearnerPlacer {
   }
 
   void addMove(NodeGroup group, Topology.@Nullable Node replaced, Host host, Move.Reason reason) {
+    String prefix =
+        group.role() == Topology.Role.MEDIATOR || group.role() == Topology.Role.COMMIT_LOG
+            ? formatRole(group.role()) + "-"
+            : cluster.listMembers(group).getFirst().name().replaceFirst("\\.r\\d+$", "") + ".r";
+    next.moves.add(new Move(createLearner(group, host, prefix), replaced, reason, 0));
+    if (group.role() == Topology.Role.COMMIT_LOG) {
+      next.logMoves.add(next.moves.getLast());
+    }
+  }
+
+  /**
+   * Adds the reshard, with replicaCount learners for each new shard. Throws a ConfigException, and
+   * adds nothing, if the hosts cannot take them.
+   */
+  void addReshard(
+      String source, List<ShardRange> baseRanges, List<ShardRange> ranges, int replicaCount) {
+    long nodeNumber = next.nextNodeNumber;
+    List<Integer> numbers = new ArrayList<>(ShardRange.listShardNumbers(ranges));
+    numbers.removeAll(ShardRange.listShardNumbers(baseRanges));
+    try {
+      for (int number : numbers) {
+        NodeGroup group = new NodeGroup(Topology.Role.SOURCE, source, number);
+        for (int index = 0; index < replicaCount; index++) {
+          Host host =
+              listCandidates(group, null).stream()
+                  .filter(candidate -> !candidate.spare())
+                  .findFirst()
+                  .orElseThrow(
+                      () -> new ConfigException(describeShortage(group) + "; a spare takes none"));
+          plannedLearners.add(
+              createLearner(group, host, ShardLineage.formatName(source, ranges, number) + ".r"));
+        }
+      }
+      next.reshards.add(
+          new Reshard(source, baseRanges, ranges, List.copyOf(plannedLearners), List.of(), 0));
+    } catch (ConfigException e) {
+      next.nextNodeNumber = nodeNumber;
+      throw e;
+    } finally {
+      plannedLearners.clear();
+    }
+  }
+
+  private Topology.Node createLearner(NodeGroup group, Host host, String prefix) {
     List<Topology.Node> known = new ArrayList<>(cluster.nodes());
-    next.moves.forEach(move -> Stream.ofNullable(move.learner()).forEach(known::add));
+    known.addAll(next.listLearners());
+    known.addAll(plannedLearners);
     next.retiredNodes.forEach(retired -> known.add(retired.node()));
     int port =
         ports
@@ -165,28 +272,19 @@ final class LearnerPlacer {
             .orElseThrow(
                 () ->
                     new ConfigException("host " + host.name() + " has no free port for " + group));
-    String prefix =
-        group.role() == Topology.Role.MEDIATOR || group.role() == Topology.Role.COMMIT_LOG
-            ? formatRole(group.role()) + "-"
-            : cluster.listMembers(group).getFirst().name().replaceFirst("\\.r\\d+$", "") + ".r";
     // A restore of the log sets the number back, and leaves the directories of later learners.
     Set<String> names = new HashSet<>(Lists.transform(known, Topology.Node::name));
     cluster.reportsByHost().values().forEach(report -> names.addAll(report.directoryNames()));
     while (names.contains(prefix + next.nextNodeNumber)) {
       next.nextNodeNumber++;
     }
-    Topology.Node learner =
-        new Topology.Node(
-            prefix + next.nextNodeNumber++,
-            group.role(),
-            group.source(),
-            group.shardIndex(),
-            host.name(),
-            port);
-    next.moves.add(new Move(learner, replaced, reason, 0));
-    if (group.role() == Topology.Role.COMMIT_LOG) {
-      next.logMoves.add(next.moves.getLast());
-    }
+    return new Topology.Node(
+        prefix + next.nextNodeNumber++,
+        group.role(),
+        group.source(),
+        group.shardIndex(),
+        host.name(),
+        port);
   }
 
   private static String formatRole(Topology.Role role) {
@@ -194,8 +292,7 @@ final class LearnerPlacer {
   }
 
   private List<Topology.Node> listLearners(Host host) {
-    return next.moves.stream()
-        .flatMap(move -> Stream.ofNullable(move.learner()))
+    return Stream.concat(next.listLearners().stream(), plannedLearners.stream())
         .filter(learner -> learner.host().equals(host.name()))
         .toList();
   }
@@ -203,6 +300,13 @@ final class LearnerPlacer {
   private List<Topology.Node> listFutureNodes(Host host) {
     List<Topology.Node> nodes = new ArrayList<>(nodesByHost.get(host.name()));
     next.moves.forEach(move -> Stream.ofNullable(move.replaced()).forEach(nodes::remove));
+    List<Topology.Node> learners =
+        Stream.concat(next.listLearners().stream(), plannedLearners.stream()).toList();
+    nodes.removeIf(
+        node ->
+            learners.stream()
+                .anyMatch(
+                    learner -> NodeGroup.of(node).equals(NodeGroup.of(learner).findParent())));
     nodes.addAll(listLearners(host));
     return nodes;
   }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.docfed.rpc.Topology;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,7 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
       } else if (move.isAppliedIn(cluster.nodes())) {
         retire(move.replaced());
       } else if (isObsolete(move)) {
-        cancel(move);
+        cancelLearner(move.learner());
       } else {
         next.moves.add(
             move.withPromotionVersion(
@@ -75,7 +77,7 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
         && (isPromoting
             ? hasFailed(learner) || !cluster.nodes().contains(move.replaced())
             : isObsolete(move))) {
-      cancel(move);
+      cancelLearner(move.learner());
     } else {
       next.moves.add(isPromotable(move) ? move.withPromotionVersion(Move.LOG_PROMOTION) : move);
     }
@@ -99,8 +101,7 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
             .orElse(null);
   }
 
-  void cancel(Move move) {
-    Topology.Node learner = move.learner();
+  void cancelLearner(Topology.@Nullable Node learner) {
     retire(learner);
     if (learner != null && hasFailed(learner)) {
       next.updateHost(learner.host(), Host::addFailedCopy);
@@ -124,11 +125,7 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
     if (learner == null) {
       return !isPromotable(move);
     }
-    Host target = cluster.placement().findHost(learner.host());
-    if (target == null
-        || target.draining()
-        || hasFailed(learner)
-        || cluster.listMembers(move.getGroup()).isEmpty()) {
+    if (isUnusable(learner) || cluster.listMembers(move.getGroup()).isEmpty()) {
       return true;
     }
     if (replaced == null) {
@@ -140,6 +137,11 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
         || (move.reason() == Move.Reason.DRAIN && (origin == null || !origin.draining()));
   }
 
+  boolean isUnusable(Topology.Node learner) {
+    Host target = cluster.placement().findHost(learner.host());
+    return target == null || target.draining() || hasFailed(learner);
+  }
+
   /** A blocked learner is not at fault while no member could send it the data. */
   private boolean hasFailed(Topology.Node learner) {
     long timeoutMillis = cluster.placement().repair().timeoutMillis();
@@ -149,7 +151,7 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
     }
     return health.hasFailedFor(timeoutMillis)
         && (health.condition() == NodeHealth.Condition.DOWN
-            || cluster.countCurrent(cluster.listPeers(learner)) > 0);
+            || cluster.countCurrent(cluster.listOrigins(learner)) > 0);
   }
 
   private boolean isBatchDue() {
@@ -160,7 +162,7 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
         || next.moves.stream().anyMatch(move -> move.learner() == null);
   }
 
-  private void retire(Topology.@Nullable Node node) {
+  void retire(Topology.@Nullable Node node) {
     if (node != null) {
       next.retiredNodes.add(new PlacementState.RetiredNode(node, false));
     }
@@ -184,10 +186,16 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
         || (retired.deletable() && report != null && report.deletedNames().contains(node.name()));
   }
 
+  /** The successors of a split shard's node are in all the shards that descend from it. */
   private boolean isRedundant(Topology.Node retired) {
-    List<Topology.Node> members = cluster.listPeers(retired);
+    Collection<List<Topology.Node>> successors =
+        cluster.nodes().stream()
+            .filter(NodeGroup.of(retired)::isInheritedBy)
+            .collect(Collectors.groupingBy(NodeGroup::of))
+            .values();
     return retired.role() != Topology.Role.SOURCE
         || (cluster.findDivergedNode() == null
-            && cluster.countCurrent(members) >= Math.min(2, members.size()));
+            && successors.stream()
+                .allMatch(members -> cluster.countCurrent(members) >= Math.min(2, members.size())));
   }
 }

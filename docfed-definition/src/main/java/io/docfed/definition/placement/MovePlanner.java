@@ -56,6 +56,9 @@ final class MovePlanner {
         && next.moves.stream().allMatch(move -> move.reason() == Move.Reason.REBALANCE)) {
       rebalance();
     }
+    if (next.moves.isEmpty() && hasFreeCopy()) {
+      problems.addAll(new ReshardPlanner(cluster, next, placer).startReshard());
+    }
     return problems;
   }
 
@@ -121,6 +124,13 @@ final class MovePlanner {
     } else if (candidates.isEmpty()) {
       problems.add(node.name() + " cannot be replaced: " + placer.describeShortage(group));
     }
+    if (need.reason() == Move.Reason.DRAIN
+        && !candidates.isEmpty()
+        && placer.givesSiteMostOfTheLog(node, candidates.getFirst().site())) {
+      problems.add(
+          node.name() + " waits for a host in another site than " + candidates.getFirst().site());
+      return;
+    }
     if (candidates.isEmpty() || !hasFreeCopy()) {
       return;
     }
@@ -170,7 +180,7 @@ final class MovePlanner {
       List<Topology.Node> nodes =
           cluster.listNodesOnHost(origin.name()).stream()
               .filter(node -> node.source() != null && cluster.isCopyable(NodeGroup.of(node)))
-              .sorted(Comparator.comparingLong(node -> -placer.getBytes(NodeGroup.of(node))))
+              .sorted(Comparator.comparingDouble(node -> -placer.getWeight(NodeGroup.of(node))))
               .toList();
       for (Topology.Node node : nodes) {
         Host target = findEmptierHost(node, origin);
@@ -190,13 +200,13 @@ final class MovePlanner {
     double limit = (1 - MIN_REBALANCE_GAIN) * placer.getUtilization(origin, 0);
     if (placer.hasMove(group)
         || !isHealthy(group)
-        || placer.getUtilization(origin, -placer.getBytes(group)) >= limit) {
+        || placer.getUtilization(origin, -placer.getWeight(group)) >= limit) {
       return null;
     }
     long ownCount = placer.countInSite(group, node, origin.site());
     return placer.listCandidates(group, node).stream()
         .filter(host -> !host.spare() && placer.countInSite(group, node, host.site()) <= ownCount)
-        .filter(host -> placer.getUtilization(host, placer.getBytes(group)) < limit)
+        .filter(host -> placer.getUtilization(host, placer.getWeight(group)) < limit)
         .findFirst()
         .orElse(null);
   }

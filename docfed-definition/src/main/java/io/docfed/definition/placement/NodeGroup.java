@@ -1,5 +1,6 @@
 package io.docfed.definition.placement;
 
+import io.docfed.model.catalog.ShardLineage;
 import io.docfed.rpc.Topology;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,20 @@ import org.jspecify.annotations.Nullable;
 public record NodeGroup(Topology.Role role, @Nullable String source, int shardIndex) {
   public static NodeGroup of(Topology.Node node) {
     return new NodeGroup(node.role(), node.source(), node.shardIndex());
+  }
+
+  /** Returns the shard that this one was split from, or null. */
+  public @Nullable NodeGroup findParent() {
+    return ShardLineage.isRoot(shardIndex)
+        ? null
+        : new NodeGroup(role, source, ShardLineage.getParent(shardIndex));
+  }
+
+  /** Returns whether the node is in this group, or in a shard that descends from it. */
+  boolean isInheritedBy(Topology.Node node) {
+    return node.role() == role
+        && Objects.equals(node.source(), source)
+        && ShardLineage.inherits(node.shardIndex(), shardIndex);
   }
 
   public boolean contains(Topology.Node node) {

@@ -27,17 +27,27 @@ public final class PlacementController {
    * The next version of the definition.
    *
    * @param nodes without the commit log's
+   * @param reshard the one that it applies, or null
    * @param voterNames the source nodes that must confirm that they hold every import
    */
-  public record Promotion(List<Topology.Node> nodes, List<String> steps, List<String> voterNames) {}
+  public record Promotion(
+      List<Topology.Node> nodes,
+      @Nullable Reshard reshard,
+      List<String> steps,
+      List<String> voterNames) {}
 
   private PlacementController() {}
 
   public static Decision decide(ClusterState cluster, PortAssigner ports) {
     PlacementState.Builder next = cluster.placement().toBuilder();
     MoveLifecycle lifecycle = new MoveLifecycle(cluster, next);
+    ReshardLifecycle reshards = new ReshardLifecycle(lifecycle);
     Promotion promotion = findPromotion(cluster, lifecycle);
+    if (promotion == null) {
+      promotion = reshards.findPromotion();
+    }
     lifecycle.advanceMoves();
+    reshards.advanceReshards();
     List<String> problems = new ArrayList<>(new MovePlanner(cluster, next, ports).startMoves());
     problems.addAll(new RolloutPlanner(cluster, next).advanceRollout());
     return new Decision(next.build(), promotion, problems);
@@ -62,7 +72,7 @@ public final class PlacementController {
         listVoters(cluster, move).forEach(voter -> voterNames.add(voter.name()));
       }
     }
-    return steps.isEmpty() ? null : new Promotion(nodes, steps, voterNames);
+    return steps.isEmpty() ? null : new Promotion(nodes, null, steps, voterNames);
   }
 
   private static List<Topology.Node> listVoters(ClusterState cluster, Move move) {

@@ -2,6 +2,7 @@ package io.docfed.definition.placement;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.docfed.definition.Release;
 import io.docfed.model.Suggestions;
 import io.docfed.model.config.ConfigException;
 import io.docfed.model.config.FederationLoader;
@@ -55,12 +56,18 @@ public final class PlacementRequests {
   }
 
   /** Null keeps a setting. */
-  public PlacementState setRepair(@Nullable Duration timeout, @Nullable Integer maxCopyCount) {
+  public PlacementState setRepair(
+      @Nullable Duration timeout, @Nullable Integer maxCopyCount, @Nullable Integer maxShardMib) {
+    if (maxShardMib != null && next.rollout.featureLevel() < Release.RESHARD_LEVEL) {
+      throw new ConfigException(
+          "some node or agent has an earlier release, which splits no shard; run `docfed cluster upgrade`");
+    }
     PlacementState.RepairSettings old = cluster.placement().repair();
     return next.setRepair(
             new PlacementState.RepairSettings(
                 timeout == null ? old.timeoutMillis() : timeout.toMillis(),
-                Objects.requireNonNullElse(maxCopyCount, old.maxCopyCount())))
+                Objects.requireNonNullElse(maxCopyCount, old.maxCopyCount()),
+                maxShardMib == null ? old.maxShardMib() : maxShardMib))
         .build();
   }
 
@@ -128,8 +135,23 @@ public final class PlacementRequests {
     return next.build();
   }
 
-  /** Cancels the move that adds or replaces the node. */
+  /** Splits the shard that {@code nodeName} holds. */
+  public PlacementState splitShard(String nodeName) {
+    new ReshardPlanner(cluster, next, new LearnerPlacer(cluster, next, ports))
+        .addSplit(NodeGroup.of(getIdleNode(nodeName)));
+    return next.build();
+  }
+
+  /** Cancels the move or the reshard that adds the node, or the move that replaces it. */
   public PlacementState cancelMove(String nodeName) {
+    for (Reshard reshard : cluster.placement().reshards()) {
+      if (Lists.transform(reshard.learners(), Topology.Node::name).contains(nodeName)) {
+        checkCancellable(reshard.promotionVersion(), reshard.describe());
+        next.reshards.remove(reshard);
+        reshard.learners().forEach(new MoveLifecycle(cluster, next)::cancelLearner);
+        return next.build();
+      }
+    }
     Move move =
         next.moves.stream()
             .filter(
@@ -139,13 +161,17 @@ public final class PlacementRequests {
             .findFirst()
             .orElseThrow(
                 () -> new ConfigException("no running move adds or replaces a node " + nodeName));
-    if (move.promotionVersion() != 0) {
-      throw new ConfigException(
-          "the move is being activated, and can no longer be cancelled: " + move.describe());
-    }
+    checkCancellable(move.promotionVersion(), move.describe());
     next.moves.remove(move);
-    new MoveLifecycle(cluster, next).cancel(move);
+    new MoveLifecycle(cluster, next).cancelLearner(move.learner());
     return next.build();
+  }
+
+  private static void checkCancellable(long promotionVersion, String description) {
+    if (promotionVersion != 0) {
+      throw new ConfigException(
+          "the move is being activated, and can no longer be cancelled: " + description);
+    }
   }
 
   /** Refuses unless every node of the host has somewhere to go. */
@@ -180,10 +206,7 @@ public final class PlacementRequests {
       return placer.describeShortage(group);
     }
     String site = candidates.getFirst().site();
-    if (node.role() == Topology.Role.COMMIT_LOG
-        && 2 * (placer.countInSite(group, node, site) + 1) > cluster.listMembers(group).size()
-        && next.hosts.stream().filter(host -> !host.draining()).map(Host::site).distinct().count()
-            >= Host.MIN_TOLERANT_SITE_COUNT) {
+    if (placer.givesSiteMostOfTheLog(node, site)) {
       return "site " + site + " would have most of the commit log's members";
     }
     placer.addMove(group, node, candidates.getFirst(), Move.Reason.DRAIN);

@@ -1,10 +1,15 @@
 package io.docfed.definition.placement;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.rpc.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * metadata. It holds intentions, not progress, because each write makes every client read that map.
  *
  * @param revision grows with each write, which is a compare-and-set
+ * @param reshards at most one for each source
  * @param logMoves every move of a commit-log node that was ever started, for the cluster files
  * @param nextNodeNumber makes each learner's name unique
  * @param controllerHost the host whose agent runs the controller, or empty
@@ -23,6 +29,8 @@ public record PlacementState(
     long revision,
     List<Host> hosts,
     List<Move> moves,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Reshard> reshards,
     List<RetiredNode> retiredNodes,
     List<Move> logMoves,
     long nextNodeNumber,
@@ -46,8 +54,23 @@ public record PlacementState(
    *
    * @param timeoutMillis how long a node must have failed before it is replaced
    * @param maxCopyCount the learners that may copy at one time. With 0, it starts no move
+   * @param maxShardMib the size at which a shard is split, or null for the default
    */
-  public record RepairSettings(long timeoutMillis, int maxCopyCount) {
+  public record RepairSettings(
+      long timeoutMillis,
+      int maxCopyCount,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer maxShardMib) {
+    private static final int DEFAULT_MAX_SHARD_MIB = 128 << 10;
+
+    public RepairSettings(long timeoutMillis, int maxCopyCount) {
+      this(timeoutMillis, maxCopyCount, null);
+    }
+
+    @JsonIgnore
+    public long getMaxShardBytes() {
+      return (long) Objects.requireNonNullElse(maxShardMib, DEFAULT_MAX_SHARD_MIB) << 20;
+    }
+
     public static final RepairSettings DEFAULT =
         new RepairSettings(Duration.ofMinutes(5).toMillis(), 4);
   }
@@ -71,6 +94,7 @@ public record PlacementState(
         List.of(),
         List.of(),
         List.of(),
+        List.of(),
         FIRST_NODE_NUMBER,
         repair,
         "",
@@ -83,7 +107,22 @@ public record PlacementState(
   }
 
   public List<Topology.Node> listLearners() {
-    return moves.stream().flatMap(move -> Stream.ofNullable(move.learner())).toList();
+    return listLearners(moves, reshards);
+  }
+
+  private static List<Topology.Node> listLearners(List<Move> moves, List<Reshard> reshards) {
+    return Stream.concat(
+            moves.stream().flatMap(move -> Stream.ofNullable(move.learner())),
+            reshards.stream().flatMap(reshard -> reshard.learners().stream()))
+        .toList();
+  }
+
+  /** Returns the reshard that adds the learner, or null. */
+  public @Nullable Reshard findReshard(Topology.Node learner) {
+    return reshards.stream()
+        .filter(reshard -> reshard.learners().contains(learner))
+        .findFirst()
+        .orElse(null);
   }
 
   public List<Topology.Node> listRetiredNodes() {
@@ -98,6 +137,7 @@ public record PlacementState(
   public static final class Builder {
     final List<Host> hosts;
     final List<Move> moves;
+    final List<Reshard> reshards;
     final List<RetiredNode> retiredNodes;
     final List<Move> logMoves;
     long nextNodeNumber;
@@ -111,6 +151,7 @@ public record PlacementState(
       this.base = base;
       hosts = new ArrayList<>(base.hosts);
       moves = new ArrayList<>(base.moves);
+      reshards = new ArrayList<>(base.reshards);
       retiredNodes = new ArrayList<>(base.retiredNodes);
       logMoves = new ArrayList<>(base.logMoves);
       nextNodeNumber = base.nextNodeNumber;
@@ -132,6 +173,10 @@ public record PlacementState(
       return this;
     }
 
+    List<Topology.Node> listLearners() {
+      return PlacementState.listLearners(moves, reshards);
+    }
+
     void updateHost(String name, UnaryOperator<Host> update) {
       hosts.replaceAll(host -> host.name().equals(name) ? update.apply(host) : host);
     }
@@ -146,6 +191,7 @@ public record PlacementState(
           revision,
           List.copyOf(hosts),
           List.copyOf(moves),
+          List.copyOf(reshards),
           List.copyOf(retiredNodes),
           List.copyOf(logMoves),
           nextNodeNumber,

@@ -71,7 +71,18 @@ record RolloutPlanner(ClusterState cluster, PlacementState.Builder next) {
         names.add(node.name());
       }
     }
-    return names;
+    // Clients use a mediator as soon as it listens, so it must not share the cores with other
+    // starts.
+    List<String> others =
+        names.stream()
+            .filter(
+                name ->
+                    nodes.stream()
+                        .noneMatch(
+                            node ->
+                                node.name().equals(name) && node.role() == Topology.Role.MEDIATOR))
+            .toList();
+    return others.isEmpty() ? names : others;
   }
 
   /** A node that does not serve anyway can be restarted at any time. */

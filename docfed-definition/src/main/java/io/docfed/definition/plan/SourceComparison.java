@@ -110,6 +110,10 @@ record SourceComparison(Source before, Source after, Schema schema, StepList ste
         throw createError("a live source cannot get another range", "shards");
       } else if (old == null) {
         steps.add(COMPATIBLE, "add the range " + next + " to source " + after);
+      } else if (next != null
+          && !old.splitNumbers().equals(next.splitNumbers())
+          && old.hasSameShards(next)) {
+        throw createError("a shard was split meanwhile; run the command again", "shards");
       } else if (next == null || !old.hasSameShards(next)) {
         throw createError(
             i == 0

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.definition.Release;
 import io.docfed.definition.placement.NodeHealth.Condition;
+import io.docfed.model.catalog.ShardRange;
 import io.docfed.rpc.Topology.Node;
 import io.docfed.rpc.Topology.Role;
 import java.util.ArrayList;
@@ -36,6 +38,9 @@ class PlacementControllerTest {
   private final Set<String> restartedNames = new HashSet<>();
   private final Map<String, Integer> featureLevelsByNode = new HashMap<>();
   private final List<String> directoryNames = new ArrayList<>();
+  private final Map<String, SourceState> sources = Placements.createSources("shop", "bank");
+  private final Map<String, Double> loadByNode = new HashMap<>();
+  private long version = 1;
   private long freeBytes = Long.MAX_VALUE;
   private PlacementState placement =
       PlacementState.createInitial(
@@ -71,7 +76,7 @@ class PlacementControllerTest {
                         false, "", 1, 2, freeBytes, local, directoryNames, List.of(), List.of())));
     reports.keySet().removeAll(silentHosts);
     return new ClusterState(
-        placement, 1, List.copyOf(nodes), Set.of("shop", "bank"), health, Map.of(), reports);
+        placement, version, List.copyOf(nodes), sources, loadByNode, health, Map.of(), reports);
   }
 
   private PlacementRequests createRequests() {
@@ -197,6 +202,15 @@ class PlacementControllerTest {
     assertThatThrownBy(() -> createRequests().drainHost("log-east"))
         .hasMessageContaining("site west would have most");
     assertThat(createRequests().drainHost("log-west").findHost("log-west").draining()).isTrue();
+
+    placement = createRequests().joinHost(createHost("far", "north", Role.COMMIT_LOG));
+    placement = createRequests().drainHost("log-west");
+    silentHosts.add("spare");
+    assertThat(runRound().problems())
+        .singleElement()
+        .asString()
+        .contains("waits for a host in another site");
+    assertThat(placement.moves()).isEmpty();
   }
 
   @Test
@@ -280,6 +294,99 @@ class PlacementControllerTest {
     runRound();
     assertThat(placement.moves()).isEmpty();
     assertThat(placement.rebalancing()).isFalse();
+  }
+
+  @Test
+  void rebalanceSeparatesBusyReplicasOfEqualSize() {
+    nodes.clear();
+    nodes.addAll(
+        List.of(
+            createNode("hot", "a"),
+            createNode("warm", "a"),
+            createNode("cold", "b"),
+            createNode("idle", "b")));
+    sources.putAll(Placements.createSources("hot", "warm", "cold", "idle"));
+    silentHosts.addAll(List.of("b2", "c"));
+    placement = createRequests().startRebalance();
+    runRound();
+    assertThat(placement.moves()).isEmpty();
+
+    loadByNode.putAll(Map.of("hot", 600.0, "warm", 400.0));
+    placement = createRequests().startRebalance();
+    runRound();
+    assertThat(placement.moves())
+        .extracting(Move::describe)
+        .containsExactly("replace hot on a by hot.r10 on b (rebalance)");
+  }
+
+  @Test
+  void splitKeepsTheParentsFilesUntilBothChildrenAreCurrent() {
+    assertThatThrownBy(() -> createRequests().splitShard("shop"))
+        .hasMessageContaining("an earlier release");
+    raiseFeatureLevel();
+    assertThatThrownBy(() -> createRequests().splitShard("database"))
+        .hasMessageContaining("only a shard of an embedded source");
+    placement = createRequests().splitShard("shop");
+    assertThatThrownBy(() -> createRequests().splitShard("shop.r1"))
+        .hasMessageContaining("before this has ended: split shop to shop.h0.r10 on ");
+    Reshard split = placement.reshards().getFirst();
+    assertThat(split.learners())
+        .extracting(node -> node.shardIndex() + placement.findHost(node.host()).site())
+        .doesNotHaveDuplicates();
+
+    split.learners().forEach(learner -> healthByNode.put(learner.name(), CURRENT));
+    runRound();
+    PlacementController.Promotion promotion = runRound().promotion();
+    assertThat(promotion.voterNames()).hasSize(4);
+    nodes.clear();
+    nodes.addAll(promotion.nodes());
+    sources.put("shop", new SourceState(split.ranges(), true, true, null));
+    version++;
+    healthByNode.put(split.learners().getLast().name(), NodeHealth.UNKNOWN);
+    runRound();
+    runRound();
+    assertThat(placement.retiredNodes())
+        .hasSize(2)
+        .noneMatch(PlacementState.RetiredNode::deletable);
+    healthByNode.clear();
+    runRound();
+    assertThat(placement.retiredNodes()).hasSize(2).allMatch(PlacementState.RetiredNode::deletable);
+  }
+
+  @Test
+  void nearlyFullRangeRollsOverAheadOfTheIdsAndAFullShardIsSplit() {
+    raiseFeatureLevel();
+    sources.put("shop", sources.get("shop").withLargestId(800_000));
+    placement = createRequests().setRepair(null, null, 134);
+    assertThat(ReshardPlanner.needsLargestId(observe(), "shop")).isFalse();
+    placement = createRequests().setRepair(null, null, 133);
+    runRound();
+    assertThat(placement.reshards())
+        .singleElement()
+        .extracting(Reshard::describe)
+        .asString()
+        .startsWith("roll shop over at id 899840 to shop.s1.r10 on ");
+
+    sources.put("shop", sources.get("shop").withLargestId(899_840));
+    runRound();
+    assertThat(placement.listRetiredNodes()).hasSize(2);
+    assertThat(placement.reshards().getFirst().ranges().getLast().startId())
+        .isGreaterThan(1_000_000);
+
+    placement = createRequests().cancelMove(placement.listLearners().getFirst().name());
+    sources.put("shop", new SourceState(ShardRange.createSingle(1), true, false, null));
+    placement = createRequests().setRepair(null, null, 100);
+    runRound();
+    assertThat(placement.reshards())
+        .singleElement()
+        .extracting(Reshard::describe)
+        .asString()
+        .startsWith("split shop to ");
+  }
+
+  private void raiseFeatureLevel() {
+    nodes.forEach(node -> featureLevelsByNode.put(node.name(), Release.RESHARD_LEVEL));
+    runRound();
   }
 
   @Test

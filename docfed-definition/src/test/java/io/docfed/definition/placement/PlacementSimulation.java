@@ -5,7 +5,10 @@ import static io.docfed.definition.placement.Placements.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import io.docfed.definition.Release;
 import io.docfed.definition.placement.NodeHealth.Condition;
+import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.config.ConfigException;
 import io.docfed.rpc.Topology.Node;
 import io.docfed.rpc.Topology.Role;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Runs the controller and the operators' requests against a model of the commit log, the agents and
@@ -30,13 +34,17 @@ final class PlacementSimulation {
   private static final int CALM_ROUND_COUNT = 300;
   private static final long ROUND_MILLIS = 5000;
   private static final int MAX_COPY_COUNT = 2;
+  private static final int MAX_NODE_COUNT = 20;
 
   /** A deviation from the protocol, which the invariants must catch. */
   enum Defect {
     NONE,
     IMPORT_AFTER_VOTE_IS_IGNORED,
     PROMOTION_NEEDS_NO_VOTE,
-    CANCELLATION_IGNORES_PROMOTION
+    CANCELLATION_IGNORES_PROMOTION,
+    RESHARD_NEEDS_ONE_VOTE,
+    SPLIT_IGNORES_IMPORT_AFTER_VOTE,
+    ROLLOVER_IGNORES_CREATE_AFTER_VOTE
   }
 
   /** A controller or a command. */
@@ -54,13 +62,23 @@ final class PlacementSimulation {
   private final Set<String> downHosts = new HashSet<>();
   private final Map<String, List<String>> deletedNamesByHost = new HashMap<>();
   private final Map<String, PlacementState> placementsByAgent = new HashMap<>();
+  private final Map<String, SourceState> sources =
+      Placements.createSources("pair", "single", "triple", "secret");
   private PlacementState placement;
   private List<Node> nodes;
   private long version = 1;
   private long lastImport;
   private boolean isFaulty = true;
+  private final boolean hasReshards;
 
-  PlacementSimulation(long seed, Defect defect) {
+  /** The largest id of any document. */
+  private long largestId;
+
+  /** The sources whose newest range the agents report as nearly full. */
+  private final Set<String> fullSources = new HashSet<>();
+
+  PlacementSimulation(long seed, Defect defect, boolean hasReshards) {
+    this.hasReshards = hasReshards;
     random = new Random(seed);
     this.defect = defect;
     List<Host> hosts = new ArrayList<>();
@@ -72,7 +90,9 @@ final class PlacementSimulation {
     }
     placement =
         PlacementState.createInitial(
-            hosts, new PlacementState.RepairSettings(2 * ROUND_MILLIS, MAX_COPY_COUNT), 1);
+            hosts,
+            new PlacementState.RepairSettings(2 * ROUND_MILLIS, MAX_COPY_COUNT),
+            hasReshards ? Release.RESHARD_LEVEL : 1);
     nodes =
         List.of(
             createNode("pair", "a1"),
@@ -101,7 +121,22 @@ final class PlacementSimulation {
     return version;
   }
 
+  /** Returns the splits and the rollovers that have become active. */
+  List<Long> countReshards() {
+    List<ShardRange> ranges =
+        sources.values().stream().flatMap(source -> source.ranges().stream()).toList();
+    return List.of(
+        ranges.stream().mapToLong(range -> range.splitNumbers().size()).sum(),
+        (long) ranges.size() - sources.size());
+  }
+
   private void runRandomStep() {
+    if (hasReshards && random.nextInt(40) == 0) {
+      largestId += random.nextInt(5000);
+      if (random.nextInt(10) == 0) {
+        fullSources.add(pick(List.of("pair", "single")));
+      }
+    }
     int choice = random.nextInt(100);
     if (choice < 45) {
       stepObserver(pick(observers));
@@ -150,6 +185,9 @@ final class PlacementSimulation {
     String hostName = pick(placement.hosts()).name();
     PlacementRequests requests = new PlacementRequests(cluster, Placements.PORTS);
     try {
+      if (hasReshards && nodes.size() < MAX_NODE_COUNT && random.nextInt(3) == 0) {
+        return requests.splitShard(nodeName);
+      }
       return switch (random.nextInt(10)) {
         case 0 -> requests.addReplica(nodeName, null);
         case 1 -> requests.retireReplica(nodeName);
@@ -192,7 +230,8 @@ final class PlacementSimulation {
         Map<String, AgentReport.LocalNode> local = new HashMap<>();
         disks.keySet().stream()
             .filter(node -> node.host().equals(host.name()))
-            .forEach(node -> local.put(node.name(), new AgentReport.LocalNode(100, 0, 1)));
+            .forEach(
+                node -> local.put(node.name(), new AgentReport.LocalNode(getBytes(node), 0, 1)));
         reports.put(
             host.name(),
             new AgentReport(
@@ -225,10 +264,17 @@ final class PlacementSimulation {
         placement,
         version,
         nodes,
-        Set.of("pair", "single", "triple", "secret"),
+        Map.copyOf(Maps.transformValues(sources, source -> source.withLargestId(largestId))),
+        Map.of(),
         Map.copyOf(observer.healthByNode),
         Map.copyOf(observer.healthByHost),
         reports);
+  }
+
+  private long getBytes(Node node) {
+    return fullSources.contains(node.source())
+        ? placement.repair().getMaxShardBytes() * 9 / 10
+        : 100;
   }
 
   private boolean answersProbe(String host) {
@@ -243,22 +289,68 @@ final class PlacementSimulation {
 
   private void collectVotes(
       Observer observer, long baseVersion, PlacementController.Promotion promotion) {
+    Reshard reshard = promotion.reshard();
+    boolean isRollover = reshard != null && reshard.findParent() == null;
+    if (isRollover && largestId >= reshard.ranges().getLast().startId()) {
+      return;
+    }
+    long votedId = largestId;
     boolean isAccepted =
         defect == Defect.PROMOTION_NEEDS_NO_VOTE
             || promotion.nodes().stream()
                 .filter(node -> promotion.voterNames().contains(node.name()))
+                .limit(
+                    reshard != null && defect == Defect.RESHARD_NEEDS_ONE_VOTE ? 1 : Long.MAX_VALUE)
                 .allMatch(this::isServing);
     long votedImport = lastImport;
     if (isAccepted) {
       observer.pendingSteps.add(
           () -> {
             if (version == baseVersion
-                && (votedImport == lastImport || defect == Defect.IMPORT_AFTER_VOTE_IS_IGNORED)) {
+                && (votedImport == lastImport
+                    || defect == Defect.IMPORT_AFTER_VOTE_IS_IGNORED
+                    || (reshard != null && defect == Defect.SPLIT_IGNORES_IMPORT_AFTER_VOTE))
+                && (!isRollover
+                    || votedId == largestId
+                    || defect == Defect.ROLLOVER_IGNORES_CREATE_AFTER_VOTE)) {
+              if (reshard != null) {
+                applyReshard(reshard);
+              }
               nodes = promotion.nodes();
               version++;
             }
           });
     }
+  }
+
+  private void applyReshard(Reshard reshard) {
+    assertThat(sources.get(reshard.source()).ranges()).isEqualTo(reshard.baseRanges());
+    if (reshard.findParent() == null) {
+      assertThat(reshard.ranges().getLast().startId())
+          .as("the start of a new range")
+          .isGreaterThan(largestId);
+      fullSources.remove(reshard.source());
+    }
+    reshard
+        .learners()
+        .forEach(learner -> importCounts.put(NodeGroup.of(learner), getImportCount(learner)));
+    importCounts.remove(reshard.findParent());
+    sources.put(reshard.source(), new SourceState(reshard.ranges(), true, true, null));
+  }
+
+  /**
+   * Returns the shard whose imports the node needs: its own, or its parent. Returns null for a new
+   * range.
+   */
+  private NodeGroup findOrigin(Node node) {
+    NodeGroup group = NodeGroup.of(node);
+    return importCounts.containsKey(group)
+        ? group
+        : importCounts.containsKey(group.findParent()) ? group.findParent() : null;
+  }
+
+  private Integer getImportCount(Node node) {
+    return importCounts.getOrDefault(findOrigin(node), 0);
   }
 
   /** The agent acts on what it read in its previous step. */
@@ -283,12 +375,13 @@ final class PlacementSimulation {
 
   private void copyData(Node node) {
     if (!downHosts.contains(node.host()) && canCopy(node)) {
-      disks.put(node, importCounts.get(NodeGroup.of(node)));
+      disks.put(node, getImportCount(node));
     }
   }
 
   private boolean canCopy(Node node) {
-    return listMembers(NodeGroup.of(node)).stream().anyMatch(this::isServing);
+    return findOrigin(node) != null
+        && listMembers(findOrigin(node)).stream().anyMatch(this::isServing);
   }
 
   private void commitImport(NodeGroup group) {
@@ -302,20 +395,37 @@ final class PlacementSimulation {
 
   /** An empty or old disk, unless no protocol could survive it: another member stays whole. */
   private void damageDisk(Node node) {
+    Reshard reshard = placement.findReshard(node);
     boolean isSurvivable =
-        listMembers(NodeGroup.of(node)).stream()
-            .anyMatch(
-                other ->
-                    !other.equals(node)
-                        && hasAllImports(other)
-                        && placement.moves().stream()
-                            .noneMatch(move -> other.equals(move.replaced())));
+        (reshard != null && !nodes.contains(node))
+            ? reshard.promotionVersion() == 0
+                || reshard.learners().stream()
+                    .filter(NodeGroup.of(node)::contains)
+                    .anyMatch(other -> !other.equals(node) && hasAllImports(other))
+            : listMembers(NodeGroup.of(node)).stream()
+                .anyMatch(
+                    other ->
+                        !other.equals(node)
+                            && hasAllImports(other)
+                            && placement.moves().stream()
+                                .noneMatch(move -> other.equals(move.replaced())));
     if (isSurvivable) {
       disks.put(node, random.nextInt(disks.get(node) + 1));
     }
   }
 
   private void checkInvariants() {
+    sources.forEach(
+        (name, source) -> {
+          Set<Integer> heldNumbers =
+              nodes.stream()
+                  .filter(node -> name.equals(node.source()))
+                  .map(Node::shardIndex)
+                  .collect(Collectors.toSet());
+          if (!heldNumbers.equals(Set.copyOf(ShardRange.listShardNumbers(source.ranges())))) {
+            throw new AssertionError("the members of " + name + " hold the shards " + heldNumbers);
+          }
+        });
     for (NodeGroup group : importCounts.keySet()) {
       List<Node> members = listMembers(group);
       assertThat(members.stream().anyMatch(this::hasAllImports))
@@ -339,8 +449,10 @@ final class PlacementSimulation {
   }
 
   private static void checkCopyLimit(ClusterState cluster, PlacementState next) {
-    if (!cluster.placement().listLearners().containsAll(next.listLearners())) {
-      assertThat(next.listLearners())
+    List<Node> learners =
+        next.listLearners().stream().filter(learner -> next.findReshard(learner) == null).toList();
+    if (!cluster.placement().listLearners().containsAll(learners)) {
+      assertThat(learners)
           .filteredOn(
               learner ->
                   Set.of(Condition.CATCHING_UP, Condition.DOWN)
@@ -352,12 +464,14 @@ final class PlacementSimulation {
   /** Ends the faults. Once all has settled, one host dies for good, and must be replaced. */
   private void converge() {
     isFaulty = false;
+    fullSources.clear();
     downHosts.clear();
     PlacementState.Builder next = placement.toBuilder();
     next.hosts.replaceAll(host -> host.withDraining(false));
     placement = next.build();
     runCalmRounds();
     assertThat(placement.retiredNodes()).isEmpty();
+    assertThat(placement.reshards()).isEmpty();
     assertThat(disks.keySet()).containsExactlyInAnyOrderElementsOf(nodes);
     for (NodeGroup group : importCounts.keySet()) {
       List<Node> members = listMembers(group);
@@ -396,7 +510,7 @@ final class PlacementSimulation {
   }
 
   private boolean hasAllImports(Node node) {
-    return importCounts.get(NodeGroup.of(node)).equals(disks.get(node));
+    return getImportCount(node).equals(disks.get(node));
   }
 
   private boolean isServing(Node node) {

@@ -1,7 +1,11 @@
 package io.docfed.definition.placement;
 
+import com.google.common.collect.Maps;
+import io.docfed.model.catalog.ShardRange;
 import io.docfed.rpc.Topology;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Builds the hosts and nodes of placement tests. */
@@ -20,5 +24,12 @@ final class Placements {
     return source.equals("view")
         ? new Topology.Node(name, Topology.Role.VIEW, null, 0, host, 1)
         : new Topology.Node(name, Topology.Role.SOURCE, source, 0, host, 1);
+  }
+
+  /** Returns embedded sources with one shard each. */
+  static Map<String, SourceState> createSources(String... names) {
+    return new HashMap<>(
+        Maps.toMap(
+            List.of(names), _ -> new SourceState(ShardRange.createSingle(1), true, true, null)));
   }
 }

@@ -238,18 +238,22 @@ public final class BindJoin {
       return assignments;
     }
     IdList.@Nullable Builder[] builders = new IdList.Builder[shards.size()];
+    int firstIndex = shards.getFirst().index();
+    boolean hasSplits = shards.size() > source.ranges().getLast().getEndShardNumber();
     for (int i = 0; i < ids.size(); i++) {
       int number =
           ids.isText() ? source.getShardNumber(ids.get(i)) : source.getShardNumber(ids.getLong(i));
-      IdList.Builder builder = builders[number];
+      int position =
+          hasSplits ? federation.getShard(source.name(), number).index() - firstIndex : number;
+      IdList.Builder builder = builders[position];
       if (builder == null) {
         builder = new IdList.Builder(ids.size() / shards.size());
-        builders[number] = builder;
+        builders[position] = builder;
       }
       builder.add(ids, i);
     }
     for (Shard shard : shards) {
-      IdList.Builder builder = builders[shard.number()];
+      IdList.Builder builder = builders[shard.index() - firstIndex];
       if (builder != null) {
         assignInChunks(shard, builder.build(), assignments);
       }

@@ -3,7 +3,6 @@ package io.docfed.mediator.load;
 import com.google.common.base.Suppliers;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.ImportedIds;
-import io.docfed.definition.placement.NodeGroup;
 import io.docfed.definition.placement.PlacementLog;
 import io.docfed.definition.placement.PlacementState;
 import io.docfed.model.Deadline;
@@ -12,13 +11,13 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.ShardLineage;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
-import io.docfed.rpc.Topology;
 import io.docfed.source.client.LoggedLoad;
 import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.ShardImport;
@@ -161,10 +160,13 @@ final class StagedImport implements AutoCloseable {
 
   /** A learner gets no staged documents, and would copy the whole shard again after each import. */
   private boolean hasLearner(Shard shard) {
-    NodeGroup group = new NodeGroup(Topology.Role.SOURCE, shard.source().name(), shard.number());
+
     return placement.get().stream()
         .flatMap(state -> state.listLearners().stream())
-        .anyMatch(group::contains);
+        .anyMatch(
+            learner ->
+                shard.source().name().equals(learner.source())
+                    && ShardLineage.inherits(learner.shardIndex(), shard.number()));
   }
 
   List<Shard> listShards() {

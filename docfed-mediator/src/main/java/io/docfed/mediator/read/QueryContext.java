@@ -143,8 +143,10 @@ public final class QueryContext {
     excludedShardNames.addAll(shardNames);
   }
 
+  /** A cursor may name a shard that was split since. */
   public boolean isExcluded(Shard shard) {
-    return !excludedShardNames.isEmpty() && excludedShardNames.contains(shard.getName());
+    return !excludedShardNames.isEmpty()
+        && shard.listLineage().stream().map(Shard::getName).anyMatch(excludedShardNames::contains);
   }
 
   /** Records that a call found the shard unreachable, which the answer may not depend on. */

@@ -72,6 +72,10 @@ public final class FederatedReaderFactory implements DocumentReaderFactory {
         cache);
   }
 
+  public void inheritStatistics(FederatedReaderFactory previous) {
+    statistics.inherit(previous.statistics);
+  }
+
   public FederationStatistics getStatistics() {
     return statistics.getCurrent();
   }

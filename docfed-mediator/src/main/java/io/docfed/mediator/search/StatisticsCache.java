@@ -54,6 +54,25 @@ final class StatisticsCache {
     current = new FederationStatistics(federation, Map.of());
   }
 
+  /**
+   * Call this before the first query. A source with other capabilities is sampled again at once.
+   */
+  synchronized void inherit(StatisticsCache previous) {
+    synchronized (previous) {
+      for (Source source : federation.getSources()) {
+        SourceStatistics known = previous.statisticsBySource.get(source);
+        Source earlier = previous.federation.findSource(source.name());
+        if (known != null && earlier != null) {
+          statisticsBySource.put(source, known);
+          if (earlier.capabilities().equals(source.capabilities())) {
+            lastRequests.compute(source, (_, _) -> previous.lastRequests.get(source));
+          }
+        }
+      }
+    }
+    current = new FederationStatistics(federation, statisticsBySource);
+  }
+
   FederationStatistics getCurrent() {
     return current;
   }
@@ -77,7 +96,8 @@ final class StatisticsCache {
       SourceStatistics known = statisticsBySource.get(source);
       List<Shard> shards =
           Lists.transform(
-              source.ranges(), range -> federation.getShards(source).get(range.firstShardNumber()));
+              source.ranges(),
+              range -> federation.getShard(source.name(), range.getFirstLeafNumber()));
       long lastCommit = shards.stream().mapToLong(snapshot::getLastCommit).max().orElseThrow();
       boolean hasChanged = last == null || lastCommit > last.lastCommit();
       boolean isFirstData =
@@ -96,7 +116,7 @@ final class StatisticsCache {
       if ((isFirstData || isOld) && (last == null || last.completion().isDone())) {
         CompletableFuture<?> completion = request(shards, snapshot);
         lastRequests.put(source, new Request(now, lastCommit, completion));
-        if (isFirstData) {
+        if (isFirstData && (known == null || known.getDocumentCount() == 0)) {
           awaited.add(completion);
         }
       }

@@ -1,5 +1,8 @@
 package io.docfed.model.catalog;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Maps;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
@@ -25,6 +28,7 @@ public final class Federation {
   private final List<Shard> shards;
   private final List<ViewGroup> groups;
   private final Map<String, List<Shard>> shardsBySource = new HashMap<>();
+  private final Map<String, Map<Integer, Shard>> shardsByNumber = new HashMap<>();
   private final Map<Field, ViewGroup> groupsByField = new HashMap<>();
   private final Set<Field> partitioningFields = new LinkedHashSet<>();
   private final ViewCatalog viewCatalog;
@@ -49,10 +53,12 @@ public final class Federation {
     List<Shard> allShards = new ArrayList<>();
     for (Source source : sources) {
       int firstIndex = allShards.size();
+      List<Integer> numbers = ShardRange.listShardNumbers(source.ranges());
       List<Shard> own =
-          IntStream.range(0, source.getShardCount())
-              .mapToObj(number -> new Shard(firstIndex + number, source, number))
+          IntStream.range(0, numbers.size())
+              .mapToObj(position -> new Shard(firstIndex + position, source, numbers.get(position)))
               .toList();
+      shardsByNumber.put(source.name(), Maps.uniqueIndex(own, Shard::number));
       shardsBySource.put(source.name(), own);
       allShards.addAll(own);
     }
@@ -170,19 +176,32 @@ public final class Federation {
     return own == null ? null : own.getFirst().source();
   }
 
-  /** Returns the source of a {@link Shard#getName}, which may be that of an earlier definition. */
-  public @Nullable Source findSourceOfShard(String shardName) {
-    Source source = findSource(shardName);
-    int end = shardName.lastIndexOf('.');
-    return source != null || end < 0 ? source : findSource(shardName.substring(0, end));
-  }
-
   public List<Shard> getShards(Source source) {
     return Objects.requireNonNull(shardsBySource.get(source.name()), source.name());
   }
 
   public Shard getShard(Source source, DocumentId id) {
-    return getShards(source).get(source.getShardNumber(id));
+    return getShard(source.name(), source.getShardNumber(id));
+  }
+
+  public Shard getShard(String sourceName, int number) {
+    Shard shard = findShard(sourceName, number);
+    checkArgument(shard != null, "source %s has no shard %s", sourceName, number);
+    return Objects.requireNonNull(shard);
+  }
+
+  /** Returns null also for a shard that was split. */
+  public @Nullable Shard findShard(String sourceName, int number) {
+    return shardsByNumber.getOrDefault(sourceName, Map.of()).get(number);
+  }
+
+  /**
+   * Returns the source of the shard that a commit names, also if that shard was split since, or
+   * null.
+   */
+  public @Nullable Source findSourceOfShard(String shardName) {
+    int end = shardName.indexOf('.');
+    return findSource(end < 0 ? shardName : shardName.substring(0, end));
   }
 
   /** Returns whether a source or a materialized view indexes the field for text filters. */

@@ -1,5 +1,6 @@
 package io.docfed.model.catalog;
 
+import com.google.common.collect.Lists;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
@@ -10,14 +11,23 @@ import java.util.List;
  *
  * @param index the position in {@link Federation#shards}. Not stable across configurations:
  *     anything stored uses the name
- * @param number the position among the shards of the source
+ * @param number identifies it among the shards of the source: see {@link ShardLineage}
  */
 public record Shard(int index, Source source, int number) {
   /** Does not change when a range is added. */
   public String getName() {
-    return number == 0 && getRange().shardCount() == 1
-        ? source.name()
-        : source.name() + ".s" + number;
+    return ShardLineage.formatName(source.name(), source.ranges(), number);
+  }
+
+  /**
+   * Returns this shard, its parent, and so on to its root. The ancestors have this shard's index.
+   */
+  public List<Shard> listLineage() {
+    List<Shard> lineage = Lists.newArrayList(this);
+    while (!ShardLineage.isRoot(lineage.getLast().number)) {
+      lineage.add(new Shard(index, source, ShardLineage.getParent(lineage.getLast().number)));
+    }
+    return lineage;
   }
 
   /** Returns the source of a {@link #getName}. A source's name has no period. */
@@ -48,7 +58,8 @@ public record Shard(int index, Source source, int number) {
   public String describeIds() {
     ShardRange range = getRange();
     return "shard "
-        + number
+        + ShardLineage.getRoot(number)
+        + ShardLineage.formatPath(number)
         + " of "
         + range.getEndShardNumber()
         + (range.startId() == 0 ? "" : " from id " + range.startId());
@@ -56,7 +67,7 @@ public record Shard(int index, Source source, int number) {
 
   private int getRangeIndex() {
     int index = 0;
-    while (number >= source.ranges().get(index).getEndShardNumber()) {
+    while (!source.ranges().get(index).hasShard(number)) {
       index++;
     }
     return index;
@@ -64,7 +75,13 @@ public record Shard(int index, Source source, int number) {
 
   /** Returns whether the id is assigned to this shard, whether or not its document exists. */
   public boolean covers(DocumentId id) {
-    return source.getShardNumber(id) == number;
+    return id instanceof DocumentId.Numeric numeric
+        ? covers(numeric.value())
+        : source.ranges().getFirst().covers(number, Source.hashText(id));
+  }
+
+  public boolean covers(long id) {
+    return source.getRange(id).covers(number, id >>> Source.STRIPE_BITS);
   }
 
   /** Returns those of the ids that this shard {@link #covers}. */

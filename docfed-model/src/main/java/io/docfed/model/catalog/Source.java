@@ -170,7 +170,11 @@ public record Source(
   }
 
   public int getShardCount() {
-    return ranges.getLast().getEndShardNumber();
+    int count = ranges.getLast().getEndShardNumber();
+    for (ShardRange range : ranges) {
+      count += range.splitNumbers().size();
+    }
+    return count;
   }
 
   public @Nullable FragmentView findView(Fragment fragment) {
@@ -195,17 +199,23 @@ public record Source(
   public int getShardNumber(DocumentId id) {
     return id instanceof DocumentId.Numeric number
         ? getShardNumber(number.value())
-        : Math.floorMod((id.toString().hashCode() * 0x9E3779B97F4A7C15L) >> 32, getShardCount());
+        : ranges.getFirst().getShardNumber(hashText(id));
   }
 
   public int getShardNumber(long id) {
+    return getRange(id).getShardNumber(id >>> STRIPE_BITS);
+  }
+
+  static long hashText(DocumentId id) {
+    return (id.toString().hashCode() * 0x9E3779B97F4A7C15L) >> 32;
+  }
+
+  ShardRange getRange(long id) {
     int index = ranges.size() - 1;
     while (index > 0 && id < ranges.get(index).startId()) {
       index--;
     }
-    ShardRange range = ranges.get(index);
-    return range.firstShardNumber()
-        + (range.shardCount() == 1 ? 0 : Math.floorMod(id >>> STRIPE_BITS, range.shardCount()));
+    return ranges.get(index);
   }
 
   /** Returns the rows and fields of a whole document that this source's views select. */

@@ -1,5 +1,6 @@
 package io.docfed.planner.cost;
 
+import io.docfed.model.catalog.ShardLineage;
 import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.StatisticsResult;
@@ -20,7 +21,8 @@ final class RangeStatistics {
     Map<Integer, List<StatisticsResult.FragmentSample>> samplesByFragment = new TreeMap<>();
     for (int i = 0; i < results.size(); i++) {
       StatisticsResult result = results.get(i);
-      int shardCount = ranges.get(i).shardCount();
+      ShardRange range = ranges.get(i);
+      int shardCount = range.shardCount() << ShardLineage.getDepth(range.getFirstLeafNumber());
       if (result.documentCount() > 0) {
         idRange = documentCount == 0 ? result.idRange() : idRange.span(result.idRange());
       }

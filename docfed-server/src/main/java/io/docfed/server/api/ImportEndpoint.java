@@ -1,6 +1,5 @@
 package io.docfed.server.api;
 
-import io.docfed.mediator.Mediator;
 import io.docfed.mediator.access.Role;
 import io.docfed.mediator.load.Importer;
 import io.docfed.model.Deadline;
@@ -11,13 +10,13 @@ import io.docfed.server.http.Exchange;
 import io.docfed.server.http.Route;
 import io.docfed.server.json.Json;
 import io.docfed.server.request.Operation;
+import io.docfed.server.runtime.RuntimeHolder;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class ImportEndpoint {
   private static final Logger LOG = LoggerFactory.getLogger(ImportEndpoint.class);
 
-  private final Supplier<Mediator> mediator;
+  private final RuntimeHolder runtimes;
 
   /**
    * An import bounds its own memory, outside the budget of requests. Small ones pass a large one.
@@ -34,8 +33,8 @@ public final class ImportEndpoint {
 
   private final Semaphore permit = new Semaphore(MAX_IMPORT_COUNT);
 
-  public ImportEndpoint(Supplier<Mediator> mediator) {
-    this.mediator = mediator;
+  public ImportEndpoint(RuntimeHolder runtimes) {
+    this.runtimes = runtimes;
   }
 
   public List<Route> listRoutes() {
@@ -54,8 +53,9 @@ public final class ImportEndpoint {
       Deadline deadline = exchange.request().start(Duration.ofDays(7).toMillis()).getDeadline();
       String queryId = QueryId.format(exchange.request().getId());
       Importer.Result result =
-          mediator
-              .get()
+          runtimes
+              .awaitActive(deadline)
+              .mediator()
               .createImporter(
                   deadline, progress -> LOG.debug("import query_id={}: {}", queryId, progress))
               .importJsonLines("the request body", openCheckedBody(exchange));

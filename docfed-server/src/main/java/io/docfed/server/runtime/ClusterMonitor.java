@@ -165,7 +165,7 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
     Source source = requireNonNull(federation.findSource(requireNonNull(node.source())));
     try {
       SourceNodeStatus status = SourceNodeStatus.fetch(peer, Deadline.after(PROBE_TIMEOUT));
-      Shard shard = federation.getShards(source).get(node.shardIndex());
+      Shard shard = federation.getShard(source.name(), node.shardIndex());
       return new SourceNodeState(
           node.name(),
           source.name(),

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class RuntimeHolder {
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final Duration FIRST_RUNTIME_TIMEOUT = Duration.ofSeconds(4);
+
   private final List<Consumer<MediatorRuntime>> listeners = new ArrayList<>();
   private volatile @Nullable MediatorRuntime current;
   private volatile CompletableFuture<MediatorRuntime> next = new CompletableFuture<>();
@@ -46,15 +48,35 @@ public final class RuntimeHolder {
     return current;
   }
 
-  /** Throws COMMIT_LOG_UNAVAILABLE until the first definition has been loaded. */
+  /**
+   * A mediator listens before it has loaded a definition, so this waits briefly for the first one.
+   * Then it throws COMMIT_LOG_UNAVAILABLE.
+   */
   public MediatorRuntime getCurrent() {
+    CompletableFuture<MediatorRuntime> first = next;
     MediatorRuntime runtime = current;
+    if (runtime == null) {
+      runtime = await(first, FIRST_RUNTIME_TIMEOUT, Deadline.createUnlimited());
+    }
     if (runtime == null) {
       throw new DocfedException(
           ErrorCode.COMMIT_LOG_UNAVAILABLE,
           "this mediator has not read the cluster definition from the commit log yet");
     }
     return runtime;
+  }
+
+  /**
+   * Returns the runtime of the active version, for a request that cannot be repeated on a later
+   * one.
+   */
+  public MediatorRuntime awaitActive(Deadline deadline) {
+    return callWithRetry(
+        deadline,
+        runtime -> {
+          var _ = runtime.mediator().commitLog().readHead(deadline);
+          return runtime;
+        });
   }
 
   /** Waits for a runtime that replaces {@code outdated}. Returns null if none is loaded in time. */
@@ -64,9 +86,14 @@ public final class RuntimeHolder {
     if (current != outdated) {
       return current;
     }
-    long timeoutNanos = Math.min(SWITCH_TIMEOUT.toNanos(), deadline.getRemainingNanos());
+    return await(successor, SWITCH_TIMEOUT, deadline);
+  }
+
+  private static @Nullable MediatorRuntime await(
+      CompletableFuture<MediatorRuntime> runtime, Duration timeout, Deadline deadline) {
+    long timeoutNanos = Math.min(timeout.toNanos(), deadline.getRemainingNanos());
     try {
-      return Deadline.after(Duration.ofNanos(timeoutNanos)).await(successor.copy());
+      return Deadline.after(Duration.ofNanos(timeoutNanos)).await(runtime.copy());
     } catch (DocfedException _) {
       return null;
     }

@@ -59,7 +59,10 @@ public final class ShardBackup {
     }
   }
 
-  /** Reads all of {@code file}, and throws unless it is an intact backup of {@code shard}. */
+  /**
+   * Reads all of {@code file}, and throws unless it is an intact backup of {@code shard}, or of an
+   * ancestor.
+   */
   public static void verify(StoredObject file, Shard shard) throws IOException {
     try (Reader reader = new Reader(file)) {
       reader.readPosition(shard);
@@ -146,7 +149,7 @@ public final class ShardBackup {
 
     LogPosition readPosition(Shard shard) throws IOException {
       String description = input.readUTF();
-      if (!description.equals(describe(shard))) {
+      if (shard.listLineage().stream().map(ShardBackup::describe).noneMatch(description::equals)) {
         throw new IOException("it is '%s', not '%s'".formatted(description, describe(shard)));
       }
       return new LogPosition(input.readLong(), input.readLong());

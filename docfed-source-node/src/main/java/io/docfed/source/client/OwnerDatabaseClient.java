@@ -36,6 +36,10 @@ final class OwnerDatabaseClient {
   /** Takes the sets of all shards, after a change of this source's replicas. */
   void adoptReplicas(List<ReplicaSet> replicaSets) {
     currentSet = replicaSets.get(currentSet.shard.index());
+    expectHandover();
+  }
+
+  void expectHandover() {
     handoverEnd = Deadline.after(HANDOVER_TIMEOUT);
   }
 

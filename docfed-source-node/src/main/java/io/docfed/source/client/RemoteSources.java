@@ -86,6 +86,13 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
         });
   }
 
+  /**
+   * Makes the calls of live sources' databases wait for the captures, which a new version restarts.
+   */
+  public void expectCaptureHandover() {
+    ownerDatabases.values().forEach(OwnerDatabaseClient::expectHandover);
+  }
+
   @Override
   public <R> CompletableFuture<Response<R>> send(
       Shard shard, Subquery<R> subquery, CallOptions options) {

@@ -51,6 +51,15 @@ public final class ShardExport extends AbstractIterator<byte[]> implements AutoC
     return new ShardExport(peer, request);
   }
 
+  /** Opens a part of the shard at {@code snapshot}, once the node has applied {@code minCommit}. */
+  public static ShardExport openPart(Peer peer, long minCommit, long snapshot, ExportScope scope) {
+    ByteWriter request = new ByteWriter();
+    request.writeVarLong(minCommit);
+    request.writeVarLong(snapshot);
+    scope.write(request);
+    return new ShardExport(peer, request);
+  }
+
   /** Returns the columns or properties of the node's database whose data an export lacks. */
   public static List<String> listUnmappedData(Peer peer) {
     ByteReader input =

@@ -1,9 +1,12 @@
 package io.docfed.source.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.definition.host.OtherReplicas;
+import io.docfed.definition.placement.NodeGroup;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
@@ -42,6 +45,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard under one definition: its store, its services and its follower. */
 public final class SourceNode implements AutoCloseable {
@@ -55,6 +59,7 @@ public final class SourceNode implements AutoCloseable {
   private final Transport transport;
   private final CommitLog log;
   private final OtherReplicas otherReplicas;
+  private final @Nullable OtherReplicas parentReplicas;
   private final ExternalRows externalRows;
   private final ReplicaLifecycle follower;
   private final DatabaseTransition transition;
@@ -93,7 +98,16 @@ public final class SourceNode implements AutoCloseable {
         ExternalRows.create(
             federation, context, new AdoptionPoll(transport, otherReplicas.getNodes()));
     knownSources = new KnownSources(context, federation);
-    follower = new ReplicaLifecycle(context, externalRows, partitionGate, knownSources, replicas);
+    NodeGroup parent = NodeGroup.of(node).findParent();
+    parentReplicas = parent == null ? null : new OtherReplicas(topology, node, parent, transport);
+    follower =
+        new ReplicaLifecycle(
+            context,
+            externalRows,
+            partitionGate,
+            knownSources,
+            replicas,
+            parentReplicas == null ? List.of() : parentReplicas.getPeers());
     followerThread = Thread.ofPlatform().daemon().name("log-follower").unstarted(follower);
     MappingCheck mappingCheck =
         new MappingCheck(
@@ -163,15 +177,7 @@ public final class SourceNode implements AutoCloseable {
 
   /** Returns the shard that a source node holds. */
   public static Shard getShard(Federation federation, Topology.Node node) {
-    return federation.getShards().stream()
-        .filter(
-            shard ->
-                shard.source().name().equals(node.source()) && shard.number() == node.shardIndex())
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "node " + node.name() + " holds no shard of the federation"));
+    return federation.getShard(requireNonNull(node.source()), node.shardIndex());
   }
 
   private void start() throws IOException {
@@ -217,6 +223,9 @@ public final class SourceNode implements AutoCloseable {
   /** Adopts the replicas of a later version. A node of an external database must reopen instead. */
   public void adoptTopology(Topology topology) {
     otherReplicas.update(topology);
+    if (parentReplicas != null) {
+      parentReplicas.update(topology);
+    }
   }
 
   /** Returns a number that changes while the node serves subqueries, imports or exports. */

@@ -72,7 +72,7 @@ public final class LogRetention {
     List<Source> sources = federation.listLiveSources();
     if (sources.isEmpty()
         || !sources.getFirst().name().equals(node.source())
-        || node.shardIndex() != 0) {
+        || node.shardIndex() != federation.getShards(sources.getFirst()).getFirst().number()) {
       return () -> {};
     }
     CommitLog log = CommitLogs.connectAsFollower(federation, topology, transport);

@@ -1,5 +1,6 @@
 package io.docfed.source.retention;
 
+import io.docfed.model.catalog.ShardLineage;
 import java.util.List;
 import java.util.Map;
 
@@ -22,7 +23,8 @@ public record RetentionLimit(long number, String obstacle) {
         positionsByReplica.entrySet().stream()
             .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
             .toList();
-    boolean hasBackup = backup.shardNames().contains(shardName);
+    boolean hasBackup =
+        backup.shardNames().stream().anyMatch(name -> ShardLineage.inherits(shardName, name));
     Map.Entry<String, Long> needed = replicas.get(hasBackup || replicas.size() == 1 ? 0 : 1);
     return hasBackup && backup.snapshot() <= needed.getValue()
         ? new RetentionLimit(

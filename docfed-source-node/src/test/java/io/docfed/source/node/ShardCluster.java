@@ -22,6 +22,8 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.ShardLineage;
+import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
@@ -56,6 +58,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * The replicas of one shard on loopback sockets, an in-memory commit log, and the expected data.
@@ -68,6 +71,13 @@ public final class ShardCluster implements AutoCloseable {
   final AtomicLong clockMillis = new AtomicLong();
   final Federation federation;
   final Shard shard;
+
+  /**
+   * The federation in which the shard is split. The log has it, so that it also serves the
+   * children.
+   */
+  final Federation splitFederation;
+
   final Topology topology;
   final Transport transport = new Transport(CREDENTIALS, 1);
   final RemoteSources sources;
@@ -81,7 +91,15 @@ public final class ShardCluster implements AutoCloseable {
     this.directory = directory;
     federation = new Federation(Orders.SCHEMA, List.of(Orders.createSource(replicaCount)));
     shard = federation.getShards().getFirst();
-    log = InMemoryCommitLogs.create(federation, clockMillis::get);
+    splitFederation =
+        new Federation(
+            Orders.SCHEMA,
+            List.of(
+                shard
+                    .source()
+                    .withPlacement(
+                        ShardRange.splitShard(shard.source().ranges(), 0), replicaCount)));
+    log = InMemoryCommitLogs.create(splitFederation, clockMillis::get);
     List<Topology.Node> members = new ArrayList<>();
     for (int i = 0; i < replicaCount; i++) {
       members.add(
@@ -125,6 +143,26 @@ public final class ShardCluster implements AutoCloseable {
             own,
             getShareLog());
     var _ = own.listen(topology.getNode(name), nodes[index].getRoutes());
+  }
+
+  /** Returns the learner of a child, which the caller closes. */
+  SourceNode startChild(int bit) throws IOException {
+    Topology.Node node =
+        new Topology.Node(
+            "child-" + bit,
+            Topology.Role.SOURCE,
+            "shop",
+            ShardLineage.getChild(0, bit),
+            "127.0.0.1",
+            TestPorts.allocatePort());
+    Topology own = new Topology(Stream.concat(topology.nodes().stream(), Stream.of(node)).toList());
+    return SourceNode.open(
+        new SourceNode.Placement(splitFederation, own, node.name()),
+        SourceHistory.NONE,
+        0,
+        directory.resolve(node.name()),
+        new Transport(CREDENTIALS, 1),
+        getShareLog());
   }
 
   /** Returns a view of the current log that a node cannot close, and that can be disconnected. */

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import io.docfed.benchmark.driver.ClientTrust;
 import io.docfed.cli.Main;
 import io.docfed.cli.node.PlacementFile;
+import io.docfed.rpc.Topology;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.Commands;
@@ -68,6 +69,7 @@ final class PlacementRun {
         () -> {
           run.joinMachine();
           run.loseSite();
+          run.splitShard();
           run.drainMachine();
           return run;
         });
@@ -180,6 +182,29 @@ final class PlacementRun {
         "the old replicas are deleted",
         () -> MoreFiles.listFiles(getDirectory(NORTH).resolve("nodes")).isEmpty());
     Polling.waitUntil("no node is retired", () -> fetchHosts().get("retired").isEmpty());
+  }
+
+  /** A learner and a replica of the parent are killed, and the learner loses its disk. */
+  private void splitShard() throws Exception {
+    String parent =
+        listNodes(fetchHosts(), WEST).stream()
+            .filter(name -> name.matches("(port|tariff).*"))
+            .findFirst()
+            .orElseThrow();
+    runAdminCommand("split", parent, "--no-wait").requireSuccess();
+    Polling.waitUntil(
+        "the learners are known",
+        () -> !PlacementFile.read(getDirectory(EAST)).learners().isEmpty());
+    Topology.Node learner = PlacementFile.read(getDirectory(EAST)).learners().getFirst();
+    Path store = getDirectory(learner.host()).resolve("nodes/" + learner.name() + "/data/store");
+    Polling.waitUntil("a learner has a store", () -> Files.exists(store));
+    killProcess(getDirectory(learner.host()).resolve("run/" + learner.name() + ".pid"));
+    Files.move(store, directory.resolve("lost-store"));
+    killProcess(getDirectory(WEST).resolve("run/" + parent + ".pid"));
+    Polling.waitUntil(
+        "the parent is deleted",
+        () -> Files.notExists(getDirectory(WEST).resolve("nodes/" + parent)));
+    assertThat(PlacementFile.read(getDirectory(EAST)).added()).contains(learner);
   }
 
   private void drainMachine() throws IOException, InterruptedException {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(value = OS.LINUX, disabledReason = "the machines are network namespaces")
 class PlacementTest {
   @Test
-  void joinLossOfASiteAndDrainFailNoRequest(
+  void joinLossOfASiteSplitAndDrainFailNoRequest(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     VirtualNetwork.runIsolated(PlacementRun.class, List.of(directory.toString())).requireSuccess();
   }

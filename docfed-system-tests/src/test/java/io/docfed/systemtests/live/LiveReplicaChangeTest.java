@@ -2,6 +2,7 @@ package io.docfed.systemtests.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.capture.MirrorHeads;
@@ -11,16 +12,68 @@ import io.docfed.definition.DefinitionLog;
 import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.change.ChangeCoordinator;
 import io.docfed.definition.change.ChangeStateMachine;
+import io.docfed.definition.placement.Reshard;
 import io.docfed.model.Deadline;
+import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.ShardSplits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 class LiveReplicaChangeTest {
   private static final String COUNT = "SELECT count(*) FROM orders";
+
+  /**
+   * The first shard of each source runs its capture. Only the replicas of north have its first
+   * load.
+   */
+  @Test
+  void splitMirrorsFollowTheirDatabasesAndFailNoSearch() throws Exception {
+    try (LiveCluster cluster = LiveCluster.start();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      cluster.assertMirrorsEqualDatabases();
+      ShardSplits splits = new ShardSplits(cluster.federation());
+      ObjectNode sum =
+          ApiClient.createQuery("SELECT sum(quantity) AS n FROM lines WHERE product = 'bolt'")
+              .put("use_views", false);
+      List<String> expected = cluster.getClient().sendQuery(sum).getColumn("n");
+      Future<?> splitting =
+          executor.submit(
+              () -> {
+                splits.splitShard("north", 0);
+                Reshard split = splits.startLearners("stock", 0);
+                cluster.execute(
+                    "stock",
+                    "INSERT INTO lines SELECT i, n, 'screw', n, repeat('x', 400) FROM generate_series(100, 2099) i, generate_series(10, 29) n");
+                cluster.execute(
+                    "south",
+                    "INSERT INTO orders (order_id) SELECT i FROM generate_series(100, 999) i ON CONFLICT DO NOTHING");
+                splits.activate(split);
+                return split;
+              });
+      while (!splitting.isDone()) {
+        cluster.databases().transferQuantities(3);
+        assertThat(cluster.getClient().sendQuery(sum).getColumn("n")).isEqualTo(expected);
+      }
+      Reshard split = (Reshard) splitting.get();
+      cluster.assertMirrorsEqualDatabases();
+      splits.stopParents(split);
+
+      // This child has no peer, so it replays its parent's load and captures.
+      Topology.Node child = split.learners().getLast();
+      cluster.federation().eraseNode(child.name());
+      cluster.federation().startUnlistedNode(child);
+      cluster.databases().transferQuantities(20);
+      cluster.assertMirrorsEqualDatabases();
+    }
+  }
 
   @Test
   void versionsThatKeepTheFederationLeaveTheMirrorsFresh() throws Exception {
@@ -36,7 +89,7 @@ class LiveReplicaChangeTest {
           ClusterDefinition next =
               active
                   .definition()
-                  .createSuccessor(active.definition().nodes(), List.of(), Instant.now());
+                  .createSuccessor(active.definition().nodes(), Map.of(), List.of(), Instant.now());
           NodeDefinition proposed =
               new NodeDefinition(next, active.federation(), active.topology(), true);
           assertThat(

@@ -4,23 +4,17 @@ import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.MaterializedView;
-import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Builds the {@link DocumentUpdate}s of one federation's commits. */
 final class DocumentUpdates {
   private final Federation federation;
   private final boolean hasLiveSource;
-  private final Map<String, Source> sourcesByShard;
 
   DocumentUpdates(Federation federation) {
     this.federation = federation;
     hasLiveSource = !federation.listLiveSources().isEmpty();
-    sourcesByShard =
-        federation.getShards().stream().collect(Collectors.toMap(Shard::getName, Shard::source));
   }
 
   DocumentUpdate createUpdate(
@@ -29,7 +23,7 @@ final class DocumentUpdates {
   }
 
   void addChange(DocumentUpdate update, ShardChange change) {
-    Source source = sourcesByShard.get(change.shardName());
+    Source source = federation.findSourceOfShard(change.shardName());
     // A slice that replays the commits of a removed source is about to be discarded.
     if (source != null) {
       update.addChanges(source, change.change().rows());

@@ -12,7 +12,6 @@ import io.docfed.definition.host.OtherReplicas;
 import io.docfed.definition.host.Retirement;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
-import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.Topology;
@@ -49,7 +48,7 @@ public final class ViewNode implements AutoCloseable {
   private volatile @Nullable ViewHost host;
   private Closer resources = Closer.create();
   private Consumer<NodeDefinition> topologyAdopter = _ -> {};
-  private @Nullable DefinitionBinding binding;
+  private @Nullable Transport boundTransport;
   private long version;
 
   private ViewNode(DefinitionHost.Bootstrap bootstrap, Path directory, BuildSettings settings) {
@@ -101,8 +100,8 @@ public final class ViewNode implements AutoCloseable {
       return true;
     }
     retirement.reset();
-    if (binding != null) {
-      binding.setMayAdvance(false);
+    if (boundTransport != null) {
+      boundTransport.getBinding().setMayAdvance(false);
     }
     Closer previousResources = resources;
     resources = Closer.create();
@@ -130,8 +129,11 @@ public final class ViewNode implements AutoCloseable {
     ClusterDefinition.History history = definition.definition().history();
     Transport transport =
         definitionHost.bindTransport(definition.getVersion(), history.oldestSnapshot());
-    binding = transport.getBinding();
-    binding.setMayAdvance(true);
+    if (boundTransport != null) {
+      transport.inheritConnections(boundTransport);
+    }
+    boundTransport = transport;
+    transport.getBinding().setMayAdvance(true);
     resources.register(transport::close);
     CommitLog log = CommitLogs.connect(federation, topology, transport);
     resources.register(log::close);

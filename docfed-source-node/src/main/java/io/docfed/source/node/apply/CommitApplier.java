@@ -20,6 +20,7 @@ import io.docfed.source.node.lifecycle.ReplicaEvent;
 import io.docfed.source.node.migration.UpgradeRecord;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
+import io.docfed.source.node.transfer.ParentCopier;
 import io.docfed.source.store.ConcurrentDryRunStore;
 import java.util.List;
 
@@ -43,7 +44,11 @@ public final class CommitApplier {
 
   /** With canCopyFiles, a replica's copy is tried before an import is generated again. */
   public CommitApplier(
-      ReplicaContext context, ExternalRows externalRows, DataExpiry expiry, boolean canCopyFiles) {
+      ReplicaContext context,
+      ExternalRows externalRows,
+      DataExpiry expiry,
+      boolean canCopyFiles,
+      ParentCopier parentCopier) {
     this.context = context;
     shard = context.shard();
     log = context.log();
@@ -55,7 +60,8 @@ public final class CommitApplier {
     emptyFields = new EmptyFields(shard, log, externalRows.commits());
     refusedCommits = new RefusedCommits(shard, log, state, storage);
     prefetcher = new LogPrefetcher(shard, log, state);
-    imports = new ImportApplier(context, canCopyFiles, prefetcher, this::stopAnswering);
+    imports =
+        new ImportApplier(context, canCopyFiles, parentCopier, prefetcher, this::stopAnswering);
   }
 
   public LogPosition getPosition() {

@@ -8,6 +8,7 @@ import io.docfed.source.client.StatusReason;
 import io.docfed.source.client.StatusReason.Code;
 import io.docfed.source.node.lifecycle.ReplicaContext;
 import io.docfed.source.node.storage.ShardData;
+import io.docfed.source.node.transfer.ParentCopier;
 import io.docfed.source.wire.GeneratedImport;
 import io.docfed.source.wire.ImportDigest;
 import io.docfed.source.wire.LoggedImport;
@@ -25,6 +26,7 @@ final class ImportApplier {
   private final CommitLog log;
   private final Deadline lifetime;
   private final boolean canCopyFiles;
+  private final ParentCopier parentCopier;
   private final Consumer<StatusReason> stagingListener;
   private final LogPrefetcher prefetcher;
   private final Set<String> irreproducibleImportIds = new HashSet<>();
@@ -34,24 +36,31 @@ final class ImportApplier {
   ImportApplier(
       ReplicaContext context,
       boolean canCopyFiles,
+      ParentCopier parentCopier,
       LogPrefetcher prefetcher,
       Consumer<StatusReason> stagingListener) {
     shard = context.shard();
     log = context.log();
     lifetime = context.lifetime();
     this.canCopyFiles = canCopyFiles;
+    this.parentCopier = parentCopier;
     this.prefetcher = prefetcher;
     this.stagingListener = stagingListener;
   }
 
   /** Returns false if only a replica's copy has the import's documents. */
   boolean tryApplyImport(ShardData data, Commit.Import committed) {
-    byte[] manifest = committed.manifestsByShard().get(shard.getName());
+    Shard origin =
+        shard.listLineage().stream()
+            .filter(ancestor -> committed.manifestsByShard().containsKey(ancestor.getName()))
+            .findFirst()
+            .orElse(shard);
+    byte[] manifest = committed.manifestsByShard().get(origin.getName());
     LoggedImport loggedImport = manifest == null ? null : LoggedImport.tryDecode(manifest);
     if (loggedImport != null) {
-      stageLoggedImport(data, committed.importId(), loggedImport);
-    } else if (manifest != null && manifest.length > 0) {
-      stageGeneratedImport(data, committed.importId(), GeneratedImport.decode(manifest));
+      stageLoggedImport(data, committed.importId(), origin, loggedImport);
+    } else if (!tryStageFromParent(data, committed) && manifest != null && manifest.length > 0) {
+      stageGeneratedImport(data, committed.importId(), origin, GeneratedImport.decode(manifest));
     }
     if (data.imports.findFinished(committed.importId()) != null) {
       prefetcher.listImportedIds(data.store, committed);
@@ -59,12 +68,23 @@ final class ImportApplier {
     return data.imports.tryAttach(committed, data.sharedCommits);
   }
 
-  private void stageLoggedImport(ShardData data, String importId, LoggedImport loggedImport) {
+  private boolean tryStageFromParent(ShardData data, Commit.Import committed) {
+    if (!parentCopier.hasParent()) {
+      return false;
+    }
+    stagingListener.accept(
+        Code.COPYING.withMessage(
+            "it is copying import " + committed.importId() + " from its parent"));
+    return parentCopier.tryStageImport(data.imports, committed);
+  }
+
+  private void stageLoggedImport(
+      ShardData data, String importId, Shard origin, LoggedImport loggedImport) {
     if (data.imports.findFinished(importId) == null) {
       stagingListener.accept(
           Code.COPYING.withMessage("it is loading import " + importId + " from the commit log"));
       data.imports.discard(importId);
-      loggedImport.readLoad(log, importId, shard.getName(), lifetime, data.imports::addChunk);
+      loggedImport.readLoad(log, importId, origin.getName(), lifetime, data.imports::addChunk);
       data.imports.finish(importId, loggedImport.documentCount());
     }
   }
@@ -74,7 +94,7 @@ final class ImportApplier {
    * copy of files is tried once before that.
    */
   private void stageGeneratedImport(
-      ShardData data, String importId, GeneratedImport generatedImport) {
+      ShardData data, String importId, Shard origin, GeneratedImport generatedImport) {
     ImportDigest staged = data.imports.findFinished(importId);
     if (irreproducibleImportIds.contains(importId)
         || (staged != null && generatedImport.matches(staged))) {
@@ -86,7 +106,8 @@ final class ImportApplier {
     }
     stagingListener.accept(
         Code.COPYING.withMessage("it is generating import " + importId + " again"));
-    ImportDigest digest = data.imports.generate(importId, generatedImport, _ -> lifetime.check());
+    ImportDigest digest =
+        data.imports.generate(importId, generatedImport, origin, _ -> lifetime.check());
     if (generatedImport.matches(digest)) {
       data.imports.finish(importId, digest.documentCount());
     } else {

@@ -84,7 +84,8 @@ public final class RangeValidation {
                   amendedIds.stream().filter(ids::contains),
                   snapshot == null
                       ? Stream.empty()
-                      : findStoredIds(entry.getKey(), ids, snapshot, deadline))
+                      : findLargestId(active, sources, entry.getKey(), ids, snapshot, deadline)
+                          .stream())
               .max(Comparator.naturalOrder());
       if (usedId.isPresent()) {
         return new Vote.Refused(
@@ -100,8 +101,13 @@ public final class RangeValidation {
    * Searches the documents, and the source's own shards: those may hold rows without a header. No
    * other source's rows move.
    */
-  private Stream<DocumentId> findStoredIds(
-      Source source, IdRange ids, Snapshot snapshot, Deadline deadline) {
+  public static Optional<DocumentId> findLargestId(
+      Federation active,
+      SourceClient sources,
+      Source source,
+      IdRange ids,
+      Snapshot snapshot,
+      Deadline deadline) {
     SourceClient.CallOptions options = new SourceClient.CallOptions(snapshot, deadline, false, 0);
     Subquery.Find find =
         new Subquery.Find(Selection.of().withRange(ids), Order.IDENTITY_DESCENDING, 1, List.of());
@@ -120,6 +126,7 @@ public final class RangeValidation {
                     .result()
                     .ids())
         .filter(found -> !found.isEmpty())
-        .map(IdList::getLast);
+        .map(IdList::getLast)
+        .max(Comparator.naturalOrder());
   }
 }

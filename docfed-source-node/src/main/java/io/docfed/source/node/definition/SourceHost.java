@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import io.docfed.commitlog.client.CommitLogs;
-import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.ClusterFiles;
 import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.Proposal;
@@ -15,11 +14,9 @@ import io.docfed.definition.host.Retirement;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigException;
 import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Routes;
-import io.docfed.rpc.ServerCall;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.source.client.SourceNodeStatus;
@@ -30,8 +27,6 @@ import io.docfed.source.wire.SourceMethods;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,21 +34,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A source node's process. It runs one immutable {@link SourceNode} at a time, and replaces it when
- * a version of the definition changes its shard. Calls wait meanwhile. It also votes on proposals,
- * and runs a proposal that adds it.
+ * a version of the definition changes its shard. Calls wait meanwhile. It also runs a proposal that
+ * adds it.
  */
 public final class SourceHost implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SourceHost.class);
 
   /** How long calls wait for a reopened store to become ready. */
   private static final Duration READY_TIMEOUT = Duration.ofSeconds(5);
-
-  /**
-   * A mediator that has adopted a version in place would take the refusal of a write that it sent
-   * just before for an outage. An import of the earlier version, which cannot commit, ends after
-   * this time.
-   */
-  private static final Duration EARLIER_WRITE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(1);
 
@@ -67,6 +55,8 @@ public final class SourceHost implements AutoCloseable {
   private final ProposalMarker marker;
   private final TentativeAdoption adoption = new TentativeAdoption();
   private final Retirement retirement = new Retirement();
+  private final ServedVersion served = new ServedVersion();
+  private final ProposalVoter voter;
   private volatile @Nullable NodeDefinition active;
   private volatile @Nullable OpenNode runtime;
   private volatile StatusReason closedReason =
@@ -75,13 +65,8 @@ public final class SourceHost implements AutoCloseable {
   /** The proposal that adds this node, once its database has passed. */
   private volatile @Nullable NodeDefinition requestedProposal;
 
-  private @Nullable ShardValidation validation;
   private volatile @Nullable NodeDefinition refusedDefinition;
   private Deadline reopenTime = Deadline.afterMillis(0);
-
-  private long servedVersion;
-  private long oldestWriteVersion;
-  private Deadline earlierWriteExpiry = Deadline.afterMillis(0);
 
   private SourceHost(DefinitionHost.Bootstrap bootstrap, Path directory, Companion companion) {
     this.bootstrap = bootstrap;
@@ -93,6 +78,9 @@ public final class SourceHost implements AutoCloseable {
             bootstrap,
             Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
             SourceMethods::isWrite);
+    voter =
+        new ProposalVoter(
+            host, bootstrap.nodeName(), directory, this::findNode, this::voteAsAddedNode);
     this.companion = new CompanionRunner(companion, host, bootstrap.getNode());
   }
 
@@ -105,7 +93,7 @@ public final class SourceHost implements AutoCloseable {
           directory,
           new Routes()
               .addInline(SourceMethods.STATUS, call -> call.respond(source.getStatus().encode()))
-              .addBlocking(Vote.METHOD, call -> source.vote(call).encode()),
+              .addBlocking(Vote.METHOD, call -> source.voter.vote(source.active, call).encode()),
           source::switchTo);
     } catch (IOException | RuntimeException e) {
       source.close();
@@ -140,9 +128,12 @@ public final class SourceHost implements AutoCloseable {
     if (!definition.runsNode(bootstrap.nodeName())) {
       if (servesEarlierVersion(definition)) {
         companion.close();
-        if (definition.canAdvanceFrom(servedVersion)) {
+        // Its follower must apply the commits before the version, which those requests may read.
+        if (definition.canAdvanceFrom(served.getVersion())
+            || (definition.getVersion() == served.getVersion() + 1
+                && definition.definition().wasMadeByController())) {
           requireNonNull(runtime).binding().advanceTo(definition.getVersion());
-          recordServedVersion(definition);
+          served.advanceTo(definition);
         }
         openGate(requireNonNull(runtime), definition);
         return true;
@@ -150,7 +141,7 @@ public final class SourceHost implements AutoCloseable {
       runProposal(definition.getVersion());
       return runtime == null;
     }
-    if (servedVersion != definition.getVersion()) {
+    if (served.getVersion() != definition.getVersion()) {
       activate(definition);
     }
     OpenNode current = runtime;
@@ -165,15 +156,11 @@ public final class SourceHost implements AutoCloseable {
   private boolean servesEarlierVersion(NodeDefinition definition) {
     OpenNode current = runtime;
     return current != null
-        && servedVersion != 0
+        && served.getVersion() != 0
         && requestedProposal == null
-        && servedVersion >= definition.definition().history().oldestCompatibleVersion()
-        && !hasExternalDatabase(getShard(current.definition()).source())
+        && served.getVersion() >= definition.definition().history().oldestCompatibleVersion()
+        && !getShard(current.definition()).source().store().getProperties().hasExternalDatabase()
         && retirement.isServing(current.node().countActivity());
-  }
-
-  private static boolean hasExternalDatabase(Source source) {
-    return source.store().getProperties().hasExternalDatabase();
   }
 
   private void activate(NodeDefinition definition) throws IOException {
@@ -182,7 +169,9 @@ public final class SourceHost implements AutoCloseable {
     requestedProposal = null;
     adoption.confirm();
     OpenNode current = runtime;
-    if (current != null && !needsReopen(current, definition)) {
+    if (current != null
+        && !new DefinitionDifference(current.definition(), definition, bootstrap.getNode())
+            .needsReopen(current.binding().getVersion(), current.node().isReady())) {
       marker.keepFiles();
       current.node().setKnownSources(definition.federation());
       current.binding().advanceTo(definition.getVersion());
@@ -193,25 +182,17 @@ public final class SourceHost implements AutoCloseable {
         return;
       }
     }
-    boolean isInPlace = definition.canAdvanceFrom(servedVersion);
-    recordServedVersion(definition);
+    boolean isInPlace = definition.canAdvanceFrom(served.getVersion());
+    served.advanceTo(definition);
     current.node().setFirstSnapshot(getFirstSnapshot(definition));
     openGate(current, definition);
     if (definition.definition().findNode(bootstrap.nodeName()) != null) {
       companion.follow(definition, isInPlace);
     }
     LOG.info(
-        "Node {} runs version {} of the cluster definition", bootstrap.nodeName(), servedVersion);
-  }
-
-  private void recordServedVersion(NodeDefinition definition) {
-    if (!definition.canAdvanceFrom(servedVersion)) {
-      oldestWriteVersion = definition.getVersion();
-    } else if (earlierWriteExpiry.isExpired()) {
-      oldestWriteVersion = servedVersion;
-    }
-    earlierWriteExpiry = Deadline.after(EARLIER_WRITE_TIMEOUT);
-    servedVersion = definition.getVersion();
+        "Node {} runs version {} of the cluster definition",
+        bootstrap.nodeName(),
+        served.getVersion());
   }
 
   /** The directory's identity was checked against the node's own file. */
@@ -236,44 +217,6 @@ public final class SourceHost implements AutoCloseable {
         .history()
         .firstSnapshotsBySource()
         .getOrDefault(getShard(definition).source().name(), 0L);
-  }
-
-  private boolean needsReopen(OpenNode current, NodeDefinition next) {
-    NodeDefinition opened = current.definition();
-    Shard shard = getShard(next);
-    Source source = shard.source();
-    boolean comparesIds =
-        hasExternalDatabase(source) && (source.readOnly() || !current.node().isReady());
-    // The skipped versions may have added and dropped a part, which their commits have.
-    boolean mayMeetDroppedPart =
-        next.getVersion() > current.binding().getVersion() + 1
-            && next.federation().getSchema().hasDroppedParts();
-    return mayMeetDroppedPart
-        || !getShard(opened).source().hasSameDefinition(source)
-        || (hasExternalDatabase(source)
-            && !listReplicas(opened, shard).equals(listReplicas(next, shard)))
-        || !Objects.equals(findRebaseline(opened, source), findRebaseline(next, source))
-        || (comparesIds && !listPartitions(opened).equals(listPartitions(next)));
-  }
-
-  private static @Nullable Long findRebaseline(NodeDefinition definition, Source source) {
-    return definition.definition().history().rebaselineSnapshotsBySource().get(source.name());
-  }
-
-  /** Returns the other partitions' nodes, with the capabilities that an id check plans with. */
-  private List<Object> listPartitions(NodeDefinition definition) {
-    return definition.federation().listOtherPartitions(getShard(definition).source()).stream()
-        .<Object>map(
-            other ->
-                List.of(
-                    listReplicas(definition, other),
-                    other.source().mode(),
-                    other.source().capabilities().maxBoundIds()))
-        .toList();
-  }
-
-  private static List<Topology.Node> listReplicas(NodeDefinition definition, Shard shard) {
-    return definition.topology().getReplicas(shard.source().name(), shard.number());
   }
 
   private Shard getShard(NodeDefinition definition) {
@@ -354,7 +297,7 @@ public final class SourceHost implements AutoCloseable {
       throws IOException {
     ClusterFiles files = bootstrap.settings().files();
     if (!(refusal instanceof ConfigException)
-        && servedVersion == 0
+        && served.getVersion() == 0
         && definition.getVersion() == activeVersion
         && files != null
         && files.federationText().equals(definition.definition().federationText())) {
@@ -374,9 +317,7 @@ public final class SourceHost implements AutoCloseable {
             new CallAdmission(
                 current.binding().getVersion(),
                 definition.definition().history().oldestCompatibleVersion(),
-                earlierWriteExpiry.isExpired()
-                    ? current.binding().getVersion()
-                    : oldestWriteVersion,
+                served.getOldestWriteVersion(current.binding().getVersion()),
                 current.node().acceptsWrites()
                     ? CallAdmission.Phase.OPEN
                     : CallAdmission.Phase.READS_ONLY),
@@ -398,7 +339,7 @@ public final class SourceHost implements AutoCloseable {
       if (host.getDefinitions().getCommitLog().readHead(host.getLifetime()).definitionVersion()
           == activeVersion) {
         companion.close();
-        servedVersion = 0;
+        served.reset();
         closeNode(
             StatusReason.Code.DEFINITION_PENDING.withMessage(
                 "the cluster definition has no node "
@@ -437,30 +378,6 @@ public final class SourceHost implements AutoCloseable {
     }
   }
 
-  private Vote vote(ServerCall call) {
-    ClusterDefinition proposal = ClusterDefinition.decode(call.getPayload());
-    NodeDefinition known = active;
-    if (known == null || known.getVersion() < proposal.version() - 1) {
-      host.wakeUp();
-      return new Vote.Unreachable("it has not read the active definition yet");
-    }
-    if (known.getVersion() >= proposal.version()) {
-      return new Vote.Refused("another change was applied meanwhile");
-    }
-    try {
-      ShardValidation checks = getValidation(known, proposal);
-      checks.checkDatabase(call.getDeadline());
-      return known.runsNode(bootstrap.nodeName())
-          ? checks.vote(findNode(), call.getDeadline())
-          : voteAsAddedNode(checks, call.getDeadline());
-    } catch (DocfedException e) {
-      return switch (e.getCode()) {
-        case SOURCE_ERROR, INVALID_REQUEST -> new Vote.Refused(e.getMessage());
-        default -> new Vote.Unreachable(e.getMessage());
-      };
-    }
-  }
-
   @SuppressWarnings("ReferenceEquality") // Each proposal has one instance.
   private Vote voteAsAddedNode(ShardValidation checks, Deadline deadline) {
     NodeDefinition proposed = checks.getProposed();
@@ -481,35 +398,13 @@ public final class SourceHost implements AutoCloseable {
     return current == null ? null : current.node();
   }
 
-  private synchronized ShardValidation getValidation(
-      NodeDefinition known, ClusterDefinition proposal) {
-    if (validation == null || !validation.getProposed().definition().equals(proposal)) {
-      closeValidation();
-      validation =
-          new ShardValidation(
-              known,
-              host.resolve(proposal),
-              bootstrap.nodeName(),
-              directory,
-              host.bindTransport(known.getVersion(), 0));
-    }
-    return validation;
-  }
-
-  private synchronized void closeValidation() {
-    if (validation != null) {
-      validation.close();
-      validation = null;
-    }
-  }
-
   /** Drains and stops the node. */
   @Override
   public void close() throws IOException {
     host.stopFollowing();
     try (host) {
       companion.close();
-      closeValidation();
+      voter.close();
       OpenNode current = runtime;
       if (current != null) {
         current.node().close();

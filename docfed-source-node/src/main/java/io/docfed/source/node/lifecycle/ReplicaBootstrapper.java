@@ -22,11 +22,13 @@ import io.docfed.source.node.rebaseline.ReplacedRows;
 import io.docfed.source.node.rebaseline.ReplayGuard;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
+import io.docfed.source.node.transfer.ParentCopier;
 import io.docfed.source.node.transfer.ReplicaCopier;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ final class ReplicaBootstrapper {
   private final ExternalRows externalRows;
   private final CommitApplier applier;
   private final ReplicaCopier copier;
+  private final ParentCopier parentCopier;
   private final ReplayGuard replayGuard;
 
   /** The results of the last {@link #verifyPosition}. */
@@ -57,7 +60,9 @@ final class ReplicaBootstrapper {
       ReplicaContext context,
       ExternalRows externalRows,
       CommitApplier applier,
-      ReplicaCopier copier) {
+      ReplicaCopier copier,
+      ParentCopier parentCopier) {
+    this.parentCopier = parentCopier;
     shard = context.shard();
     log = context.log();
     state = context.state();
@@ -151,6 +156,12 @@ final class ReplicaBootstrapper {
   }
 
   ReplicaEvent matchInitialRows(long lastCommit) {
+    if (parentCopier.hasParent() && lastCommit > 0 && isStoreEmpty()) {
+      long horizon = log.readHead(lifetime).horizon();
+      if (horizon > 0) {
+        return new ReplicaEvent.CopyNeeded(horizon, "of its parent");
+      }
+    }
     StatusReason replayRefusal = replayGuard.findRefusal(LogPosition.START, lastCommit);
     if (replayRefusal != null) {
       return new ReplicaEvent.Refused(replayRefusal);
@@ -224,13 +235,15 @@ final class ReplicaBootstrapper {
 
   ReplicaEvent copyReplica(long minCommit) throws IOException, InterruptedException {
     AtomicBoolean isStoreReplaced = new AtomicBoolean();
+    Consumer<String> startListener =
+        replicaName -> {
+          applier.stopAnswering(Code.COPYING.withMessage("it is copying node " + replicaName));
+          isStoreReplaced.set(true);
+        };
     String problem =
-        copier.tryCopy(
-            minCommit,
-            replicaName -> {
-              applier.stopAnswering(Code.COPYING.withMessage("it is copying node " + replicaName));
-              isStoreReplaced.set(true);
-            });
+        parentCopier.hasParent()
+            ? parentCopier.tryCopy(minCommit, startListener)
+            : copier.tryCopy(minCommit, startListener);
     return problem == null
         ? new ReplicaEvent.Succeeded()
         : new ReplicaEvent.CopyFailed(problem, isStoreReplaced.get());

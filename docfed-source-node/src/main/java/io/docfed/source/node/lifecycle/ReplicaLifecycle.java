@@ -19,6 +19,7 @@ import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.migration.UpgradeCheck;
 import io.docfed.source.node.recovery.KnownSources;
 import io.docfed.source.node.storage.ShardStorage;
+import io.docfed.source.node.transfer.ParentCopier;
 import io.docfed.source.node.transfer.ReplicaCopier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,7 +56,8 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
       ExternalRows externalRows,
       PartitionValidator partitionValidator,
       KnownSources knownSources,
-      List<Peer> replicas) {
+      List<Peer> replicas,
+      List<Peer> parentReplicas) {
     shard = context.shard();
     log = context.log();
     state = context.state();
@@ -65,9 +67,10 @@ public final class ReplicaLifecycle implements Runnable, AutoCloseable {
     this.partitionValidator = partitionValidator;
     this.knownSources = knownSources;
     ReplicaCopier copier = new ReplicaCopier(shard, log, storage, replicas, lifetime);
+    ParentCopier parentCopier = new ParentCopier(shard, log, storage, parentReplicas, lifetime);
     expiry = new DataExpiry(context);
-    applier = new CommitApplier(context, externalRows, expiry, copier.canCopyFiles());
-    bootstrapper = new ReplicaBootstrapper(context, externalRows, applier, copier);
+    applier = new CommitApplier(context, externalRows, expiry, copier.canCopyFiles(), parentCopier);
+    bootstrapper = new ReplicaBootstrapper(context, externalRows, applier, copier, parentCopier);
     upgradeCheck = new UpgradeCheck(context, externalRows);
     machine = new ReplicaStateMachine(shard.source().name(), shard.source().readOnly());
   }

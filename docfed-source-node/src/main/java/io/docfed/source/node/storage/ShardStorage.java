@@ -12,6 +12,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.source.mapping.Remapping;
 import io.docfed.source.node.baseline.Adoption;
 import io.docfed.source.node.definition.StoredMapping;
+import io.docfed.source.node.transfer.OwnIdLoad;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.version.JournalUpdate;
@@ -276,7 +277,7 @@ public final class ShardStorage implements AutoCloseable {
     StoredMapping.write(current, schema, shard);
     String importId = formatCopyId(position);
     current.store.discardImport(importId);
-    try (BulkLoad load = current.store.beginLoad(importId)) {
+    try (BulkLoad load = OwnIdLoad.begin(current.store, shard, importId)) {
       DocumentDecoder decoder = DocumentDecoder.createForCopy(schema, shard.source(), load);
       chunks.forEachRemaining(decoder::readChunk);
       decoder.finish();

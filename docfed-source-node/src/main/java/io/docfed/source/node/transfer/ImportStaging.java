@@ -174,7 +174,8 @@ public final class ImportStaging {
     UnfinishedImport staged = begin(chunk.importId());
     if (chunk.sequence() == 0) {
       staged.loads.put(
-          chunk.loadId(), new Load(schema, shard.source(), store.beginLoad(chunk.importId())));
+          chunk.loadId(),
+          new Load(schema, shard.source(), OwnIdLoad.begin(store, shard, chunk.importId())));
     }
     Load load = staged.loads.get(chunk.loadId());
     if (load == null) {
@@ -198,11 +199,13 @@ public final class ImportStaging {
    * Stages a generated import on several threads, and returns its digest. A complete attempt is
    * kept, so that concurrent requests do not discard each other's work. Any other is replaced.
    *
+   * @param origin this shard, or the ancestor for which the import has committed. The digest is of
+   *     all its documents
    * @param progress receives the document count so far, from any thread, and stops the work by
    *     throwing
    */
   public ImportDigest generate(
-      String importId, GeneratedImport generatedImport, LongConsumer progress) {
+      String importId, GeneratedImport generatedImport, Shard origin, LongConsumer progress) {
     synchronized (generationLock) {
       UnfinishedImport staged = unfinished.get(importId);
       ImportDigest digest = staged == null ? finished.get(importId) : staged.generatedDigest;
@@ -210,18 +213,20 @@ public final class ImportStaging {
         return digest;
       }
       discard(importId);
-      return runGenerator(importId, generatedImport, shard.getIdRange(), progress);
+      return runGenerator(importId, generatedImport, origin, progress);
     }
   }
 
   private ImportDigest runGenerator(
-      String importId, GeneratedImport generatedImport, IdRange shardIds, LongConsumer progress) {
+      String importId, GeneratedImport generatedImport, Shard origin, LongConsumer progress) {
     UnfinishedImport staged = begin(importId);
     DocumentGenerator generator = DocumentGenerator.getByName(generatedImport.generatorName());
     // The threads divide the shard's own range, outside which they would have nothing to do.
     long documentCount = generator.countDocuments(generatedImport.parameters());
     IdRange ids =
-        shardIds.intersect(new IdRange(DocumentId.of(1), DocumentId.of(documentCount + 1)));
+        origin
+            .getIdRange()
+            .intersect(new IdRange(DocumentId.of(1), DocumentId.of(documentCount + 1)));
     long startId = (Long) Objects.requireNonNull(ids.start()).getStoredValue();
     long idCount = Math.max(0, (Long) Objects.requireNonNull(ids.end()).getStoredValue() - startId);
     Runtime runtime = Runtime.getRuntime();
@@ -234,10 +239,10 @@ public final class ImportStaging {
       long lastId = startId + idCount * (i + 1) / threadCount - 1;
       parts.add(
           () -> {
-            try (BulkLoad load = store.beginLoad(importId)) {
+            try (BulkLoad load = OwnIdLoad.begin(store, shard, importId)) {
               generator.generateShard(
                   schema,
-                  shard,
+                  origin,
                   generatedImport.parameters(),
                   firstId,
                   lastId,

@@ -6,23 +6,13 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
-import io.docfed.model.subquery.Atom;
-import io.docfed.model.subquery.FetchResult;
-import io.docfed.model.subquery.FieldFilter;
-import io.docfed.model.subquery.Order;
-import io.docfed.model.subquery.RowProjection;
-import io.docfed.model.subquery.Selection;
-import io.docfed.model.subquery.Subquery;
-import io.docfed.model.value.Row;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.ServerCall;
+import io.docfed.source.client.ExportScope;
 import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.node.lifecycle.NodeState;
 import io.docfed.source.node.prepare.PrepareService;
@@ -33,7 +23,6 @@ import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValue;
 import io.docfed.source.version.VersionedStore;
 import io.docfed.source.wire.DirectorySender;
-import io.docfed.source.wire.DocumentEncoder;
 import io.docfed.source.wire.GeneratedImport;
 import io.docfed.source.wire.LoadChunk;
 import io.docfed.source.wire.SourceMethods;
@@ -57,8 +46,6 @@ import java.util.function.LongConsumer;
  */
 public final class TransferService implements AutoCloseable {
   private static final Duration RESERVATION_POLL_INTERVAL = Duration.ofMillis(100);
-  private static final int EXPORT_PAGE_SIZE = 2048;
-  private static final int EXPORT_FETCH_BYTES = 4 << 20;
   private static final Duration UNDECIDED_CHANGE_TIMEOUT = Duration.ofMinutes(2);
 
   private final Shard shard;
@@ -157,7 +144,9 @@ public final class TransferService implements AutoCloseable {
         };
     sendItem(
         call,
-        storage.call(data -> data.imports.generate(importId, generatedImport, progress)).encode());
+        storage
+            .call(data -> data.imports.generate(importId, generatedImport, shard, progress))
+            .encode());
   }
 
   /**
@@ -258,6 +247,7 @@ public final class TransferService implements AutoCloseable {
     storage.run(data -> data.imports.discard(new ByteReader(call.getPayload()).readString()));
   }
 
+  @SuppressWarnings("try") // The pin is only held.
   private void export(ServerCall call) throws InterruptedException {
     ByteReader input = new ByteReader(call.getPayload());
     state.awaitCommit(input.readVarLong(), call.getDeadline());
@@ -267,9 +257,14 @@ public final class TransferService implements AutoCloseable {
       checkCopyIsComplete(call);
     }
     long snapshot = isBackup ? input.readVarLong() : data.versions.getPosition();
-    try (VersionedStore.Pin pin = data.versions.pin(snapshot)) {
-      sendNumber(call, pin.getSnapshot());
-      new Export(call, data, snapshot).sendDocuments();
+    ExportScope scope =
+        input.getRemaining() > 0
+            ? ExportScope.read(input)
+            : new ExportScope(shard.number(), IdRange.ALL, false);
+    try (VersionedStore.Pin _ = data.versions.pin(scope.isAddedOnly() ? snapshot - 1 : snapshot)) {
+      sendNumber(call, snapshot);
+      new ShardExporter(storage, data, snapshot, call.getDeadline(), chunk -> sendItem(call, chunk))
+          .sendDocuments(scope);
     }
   }
 
@@ -319,96 +314,5 @@ public final class TransferService implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdown();
-  }
-
-  /** Reads a whole shard at one snapshot, through the subqueries that every store answers. */
-  private final class Export {
-    private final ServerCall call;
-    private final ShardData data;
-    private final long snapshot;
-    private final DocumentEncoder encoder;
-    private final List<RowProjection> projections =
-        shard.source().views().stream().map(this::createProjection).toList();
-
-    Export(ServerCall call, ShardData data, long snapshot) {
-      this.call = call;
-      this.data = data;
-      this.snapshot = snapshot;
-      encoder = new DocumentEncoder(chunk -> sendItem(call, chunk));
-    }
-
-    /** Includes items without a header, which a later create joins, but no row outside the view. */
-    private RowProjection createProjection(FragmentView view) {
-      List<FieldFilter> filters = shard.source().hasOwnerRows() ? view.selection() : List.of();
-      return new RowProjection(
-          new Atom(view.fragment(), filters), view.fields(), Integer.MAX_VALUE);
-    }
-
-    void sendDocuments() {
-      IdList ids;
-      IdRange range = IdRange.ALL;
-      do {
-        Selection selection = new Selection(range, null, List.of());
-        ids =
-            execute(
-                    new Subquery.Find(
-                        selection, Order.IDENTITY_ASCENDING, EXPORT_PAGE_SIZE, List.of()))
-                .ids();
-        for (IdList remaining = ids; !remaining.isEmpty(); ) {
-          remaining = sendPage(remaining);
-        }
-        range = ids.isEmpty() ? range : IdRange.above(ids.getLast());
-      } while (ids.size() == EXPORT_PAGE_SIZE);
-      encoder.flush();
-    }
-
-    /** Sends documents up to the first that one fetch did not hold whole, and returns the rest. */
-    private IdList sendPage(IdList ids) {
-      FetchResult result = execute(new Subquery.Fetch(ids, projections, null, EXPORT_FETCH_BYTES));
-      for (int documentIndex = 0; documentIndex < result.getIds().size(); documentIndex++) {
-        DocumentId id = result.getIds().get(documentIndex);
-        encoder.beginDocument(id);
-        boolean isContinued = false;
-        for (int i = 0; i < projections.size(); i++) {
-          isContinued |= sendBlock(id, result, documentIndex, i);
-        }
-        if (isContinued) {
-          return ids.within(IdRange.above(id));
-        }
-      }
-      return IdList.EMPTY;
-    }
-
-    /** Returns whether the block needed further fetches. */
-    private boolean sendBlock(
-        DocumentId id, FetchResult first, int documentIndex, int projectionIndex) {
-      RowProjection projection = projections.get(projectionIndex);
-      List<Row> rows = first.readRows(documentIndex, projectionIndex, projection);
-      int totalCount = first.getTotalCount(documentIndex, projectionIndex);
-      for (boolean isContinued = false; ; isContinued = true) {
-        rows.forEach(row -> encoder.writeRow(projection.getFragment().index(), row));
-        if (rows.size() >= totalCount) {
-          return isContinued;
-        }
-        Object afterKey = rows.isEmpty() ? null : rows.getLast().getKey();
-        FetchResult next =
-            execute(
-                new Subquery.Fetch(
-                    IdList.of(id), List.of(projection), afterKey, EXPORT_FETCH_BYTES / 4));
-        rows = next.readRows(0, 0, projection);
-        totalCount = next.getTotalCount(0, 0);
-      }
-    }
-
-    private <R> R execute(Subquery<R> subquery) {
-      return storage.call(
-          current -> {
-            if (current != data) {
-              throw new DocfedException(
-                  ErrorCode.SOURCE_UNREACHABLE, "the store of " + shard + " was reopened");
-            }
-            return data.versions.executeWithHiddenRows(subquery, snapshot, call.getDeadline());
-          });
-    }
   }
 }
