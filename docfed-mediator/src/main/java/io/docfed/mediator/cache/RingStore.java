@@ -1,19 +1,21 @@
 package io.docfed.mediator.cache;
 
+import io.docfed.model.io.ByteWriter;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.lang.invoke.VarHandle;
 import static java.util.Objects.requireNonNull;
 
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A lossy map from hashes to bytes, outside the heap so that no collection copies it. New values
- * overwrite the oldest, and one that is read in the older half moves to the front. Readers take no
- * lock. Memory is allocated as it fills. Thread-safe.
+ * overwrite the oldest, and one that is read in the older half moves to the front. Readers take no lock. Memory is
+ * allocated as it fills. Thread-safe.
  */
 public final class RingStore {
   /** Holds nothing. */
@@ -24,7 +26,7 @@ public final class RingStore {
   private static final int MIN_SEGMENT_COUNT = 4;
   private static final int BYTES_PER_SLOT = 512;
 
-  /** A value follows its length, and the length of the part that moves to the front. */
+  /** A value follows its length and that of its suffix. */
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
   private static final int SLOTS_PER_BUCKET = 4;
@@ -59,18 +61,17 @@ public final class RingStore {
   }
 
   /** Returns the last value of this hash or, rarely, of another. The caller compares its key. */
-  public byte @Nullable [] findValue(long hash) {
+  public @Nullable Value findValue(long hash) {
     return getStripe(hash).findValue(hash);
   }
 
   /**
-   * Stores the first length bytes of the array.
-   *
-   * @param movedLength the value is cut to this length when it moves to the front
+   * Stores the first length bytes of the array, and the next suffixLength bytes as their suffix. A
+   * value loses its suffix when it moves to the front.
    */
-  public void putValue(long hash, byte[] array, int length, int movedLength) {
-    if (length < getMaxValueBytes()) {
-      getStripe(hash).putValue(hash, array, length, movedLength);
+  public void putValue(long hash, byte[] array, int length, int suffixLength) {
+    if (length + suffixLength < getMaxValueBytes()) {
+      getStripe(hash).putValue(hash, array, length, suffixLength);
     }
   }
 
@@ -110,6 +111,40 @@ public final class RingStore {
     return stripes.get((int) (hash >>> (Long.SIZE - STRIPE_BITS)));
   }
 
+  /** A copy of a value. Its suffix stays in the store, and may be overwritten at any time. */
+  public static final class Value {
+    private final Stripe stripe;
+    private final long position;
+    private final byte[] bytes;
+    private final int suffixLength;
+
+    private Value(Stripe stripe, long position, byte[] bytes, int suffixLength) {
+      this.stripe = stripe;
+      this.position = position;
+      this.bytes = bytes;
+      this.suffixLength = suffixLength;
+    }
+
+    public byte[] getBytes() {
+      return bytes;
+    }
+
+    public int getSuffixLength() {
+      return suffixLength;
+    }
+
+    /** Appends a part of the suffix to the output, or returns false if it has been overwritten. */
+    public boolean tryCopySuffix(int start, int length, ByteWriter output) {
+      Objects.checkFromIndexSize(start, length, suffixLength);
+      if (!stripe.tryCopy(
+          position, bytes.length + start, output.reserve(length), output.size(), length)) {
+        return false;
+      }
+      output.setSize(output.size() + length);
+      return true;
+    }
+  }
+
   /**
    * Positions only grow, so one that is a whole ring behind the end has been overwritten. A writer
    * advances the end before it overwrites anything, and a reader tests it after its copy.
@@ -131,7 +166,7 @@ public final class RingStore {
       return position == 0 ? 0 : getSegment(position).getInt(getOffset(position));
     }
 
-    byte @Nullable [] findValue(long hash) {
+    @Nullable Value findValue(long hash) {
       long position = findPosition(hash);
       if (position == 0) {
         return null;
@@ -139,19 +174,24 @@ public final class RingStore {
       ByteBuffer segment = getSegment(position);
       int offset = getOffset(position);
       int length = segment.getInt(offset);
-      int movedLength = segment.getInt(offset + Integer.BYTES);
+      int suffixLength = segment.getInt(offset + Integer.BYTES);
       if (isOverwritten(position)) {
         return null;
       }
       byte[] value = new byte[length];
-      segment.get(offset + PREFIX_BYTES, value);
-      if (isOverwritten(position)) {
+      if (!tryCopy(position, 0, value, 0, length)) {
         return null;
       }
       if (endPosition - position > getRingBytes() / 2) {
-        moveValue(hash, position, value, movedLength);
+        moveValue(hash, position, value);
       }
-      return value;
+      return new Value(this, position, value, suffixLength);
+    }
+
+    /** Copies bytes from start within the value at the position, and returns if they are valid. */
+    boolean tryCopy(long position, int start, byte[] target, int targetStart, int length) {
+      getSegment(position).get(getOffset(position) + PREFIX_BYTES + start, target, targetStart, length);
+      return !isOverwritten(position);
     }
 
     private boolean isOverwritten(long position) {
@@ -160,13 +200,14 @@ public final class RingStore {
     }
 
     /** Does nothing if another thread has moved or replaced the value. */
-    private synchronized void moveValue(long hash, long position, byte[] value, int length) {
+    private synchronized void moveValue(long hash, long position, byte[] value) {
       if (findPosition(hash) == position) {
-        putValue(hash, value, length, length);
+        putValue(hash, value, value.length, 0);
       }
     }
 
-    synchronized void putValue(long hash, byte[] array, int length, int movedLength) {
+    synchronized void putValue(long hash, byte[] array, int length, int suffixLength) {
+      int totalLength = length + suffixLength;
       if (segments.length == 0) {
         segments = new ByteBuffer[segmentCount];
         int bucketCount = (int) Math.ceilDiv(getRingBytes(), BYTES_PER_SLOT * SLOTS_PER_BUCKET);
@@ -175,19 +216,19 @@ public final class RingStore {
         endPosition = 1;
       }
       long position = endPosition;
-      if (getOffset(position) + PREFIX_BYTES + length > segmentBytes) {
+      if (getOffset(position) + PREFIX_BYTES + totalLength > segmentBytes) {
         position += segmentBytes - getOffset(position);
       }
       if (segments[getSegmentIndex(position)] == null) {
         segments[getSegmentIndex(position)] = ByteBuffer.allocateDirect(segmentBytes);
       }
-      endPosition = position + PREFIX_BYTES + length;
+      endPosition = position + PREFIX_BYTES + totalLength;
       VarHandle.storeStoreFence();
       int offset = getOffset(position);
       getSegment(position)
           .putInt(offset, length)
-          .putInt(offset + Integer.BYTES, movedLength)
-          .put(offset + PREFIX_BYTES, array, 0, length);
+          .putInt(offset + Integer.BYTES, suffixLength)
+          .put(offset + PREFIX_BYTES, array, 0, totalLength);
       slots.setRelease(findSlotIndex(slots, hash), position << TAG_BITS | (hash & TAG_MASK));
     }
 

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One query's copy of an entry of the {@link DocumentCache}: a layout's id, a snapshot, a fetch's
- * result and padding. The entry of a document that is shown often continues with the JSON of each
- * collection, which the store drops when it moves the entry. For one thread.
+ * result and padding. The entry of a document that is shown often continues with the length of each
+ * part's JSON, and has that JSON as its suffix in the store. For one thread.
  */
 final class CacheEntry {
   /** Lets the transcoder read the last row by words. */
@@ -26,26 +26,27 @@ final class CacheEntry {
   private final long layoutId;
   private final long snapshot;
   private final FetchResult rows;
-  private final int jsonStart;
-  private byte[] bytes;
-  private boolean addsJson;
+  private final RingStore.Value value;
+  private final int rowsEnd;
+  private boolean shouldAddJson;
 
-  private CacheEntry(RingStore store, long hash, byte[] bytes) {
+  private CacheEntry(RingStore store, long hash, RingStore.Value value) {
     this.store = store;
     this.hash = hash;
-    this.bytes = bytes;
-    ByteReader input = new ByteReader(bytes);
+    this.value = value;
+    ByteReader input = new ByteReader(value.getBytes());
     layoutId = input.readVarLong();
     snapshot = input.readVarLong();
     rows = FetchResult.read(input);
-    jsonStart = input.getPosition() + PADDING.length;
-    addsJson = bytes.length == jsonStart && ThreadLocalRandom.current().nextInt(HITS_PER_JSON) == 0;
+    rowsEnd = input.getPosition() + PADDING.length;
+    shouldAddJson =
+        value.getSuffixLength() == 0 && ThreadLocalRandom.current().nextInt(HITS_PER_JSON) == 0;
   }
 
   /** The entry may be that of another key with the same hash. */
   static @Nullable CacheEntry find(RingStore store, long hash) {
-    byte[] bytes = store.findValue(hash);
-    return bytes == null ? null : new CacheEntry(store, hash, bytes);
+    RingStore.Value value = store.findValue(hash);
+    return value == null ? null : new CacheEntry(store, hash, value);
   }
 
   static void put(RingStore store, long hash, long layoutId, long snapshot, FetchResult rows) {
@@ -54,7 +55,7 @@ final class CacheEntry {
     entry.writeVarLong(snapshot);
     rows.write(entry);
     entry.writeBytes(PADDING);
-    store.putValue(hash, entry.getArray(), entry.size(), entry.size());
+    store.putValue(hash, entry.getArray(), entry.size(), 0);
   }
 
   long getLayoutId() {
@@ -70,53 +71,48 @@ final class CacheEntry {
   }
 
   int getByteCount() {
-    return bytes.length;
+    return value.getBytes().length;
+  }
+
+  /** Appends the collection's JSON to the output, or returns false if the store has none. */
+  boolean tryWriteJson(FetchPlan.Part collection, ByteWriter output) {
+    if (value.getSuffixLength() == 0) {
+      return false;
+    }
+    ByteReader lengths = new ByteReader(value.getBytes(), rowsEnd, getByteCount() - rowsEnd);
+    int start = 0;
+    for (int index = 0; index < collection.index(); index++) {
+      start += lengths.readVarInt();
+    }
+    return value.tryCopySuffix(start, lengths.readVarInt(), output);
   }
 
   /**
-   * Appends the collection's JSON to the output, or returns false if the entry has none.
+   * Stores the entry again with its JSON, if this hit was chosen for that.
    *
-   * @param encoder writes the JSON of any collection of the plan from this entry's rows
+   * @param encoder writes the JSON of a collection of the plan from this entry's rows
    */
-  boolean tryWriteJson(
-      FetchPlan plan,
-      FetchPlan.Part collection,
-      ByteWriter output,
-      BiConsumer<FetchPlan.Part, JsonSink> encoder) {
-    if (addsJson) {
-      addsJson = false;
-      addJson(plan, encoder);
+  void addJsonIfChosen(FetchPlan plan, BiConsumer<FetchPlan.Part, JsonSink> encoder) {
+    if (!shouldAddJson) {
+      return;
     }
-    if (bytes.length == jsonStart) {
-      return false;
-    }
-    ByteReader input = new ByteReader(bytes, jsonStart, bytes.length - jsonStart);
-    for (int index = 0; index < collection.index(); index++) {
-      input.skip(input.readVarInt());
-    }
-    int length = input.readLength();
-    output.writeBytes(bytes, input.getPosition(), length);
-    return true;
-  }
-
-  /** A part of the header gets an empty value. */
-  private void addJson(FetchPlan plan, BiConsumer<FetchPlan.Part, JsonSink> encoder) {
-    ByteWriter entry = new ByteWriter(5 * jsonStart);
-    entry.writeBytes(bytes);
-    BoundedSink json = new BoundedSink(new ByteWriter(4 * jsonStart), store.getMaxValueBytes());
+    shouldAddJson = false;
+    ByteWriter entry = new ByteWriter(5 * rowsEnd);
+    entry.writeBytes(value.getBytes(), 0, rowsEnd);
+    BoundedSink json = new BoundedSink(new ByteWriter(4 * rowsEnd), store.getMaxValueBytes());
     for (FetchPlan.Part part : plan.parts()) {
-      json.buffer.setSize(0);
+      int start = json.buffer.size();
       if (!part.getFragment().isHeader()) {
         encoder.accept(part, json);
       }
-      if (json.hasOverflowed || entry.size() + json.buffer.size() >= store.getMaxValueBytes()) {
+      if (json.hasOverflowed) {
         return;
       }
-      entry.writeVarLong(json.buffer.size());
-      entry.writeBytes(json.buffer.getArray(), 0, json.buffer.size());
+      entry.writeVarLong(json.buffer.size() - start);
     }
-    bytes = entry.toByteArray();
-    store.putValue(hash, bytes, bytes.length, jsonStart);
+    int length = entry.size();
+    entry.writeBytes(json.buffer.getArray(), 0, json.buffer.size());
+    store.putValue(hash, entry.getArray(), length, json.buffer.size());
   }
 
   /** Discards what exceeds maxBytes, because short rows with long keys can expand a hundredfold. */

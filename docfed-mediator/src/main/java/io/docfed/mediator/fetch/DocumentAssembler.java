@@ -1,5 +1,6 @@
 package io.docfed.mediator.fetch;
 
+import java.util.Collections;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
@@ -45,8 +46,8 @@ public final class DocumentAssembler {
 
   private final BindJoin bindJoin;
   private final List<Projection> projections;
-  private final List<FetchPlan> plans;
-  private final DocumentJsonWriter writer;
+  private final Supplier<List<FetchPlan>> plans;
+  private final ViewSelector views;
   private final RowCopies copies;
   private final Supplier<List<Fetches>> fetches = Suppliers.memoize(this::planFetches);
   private final int initialBatchSize;
@@ -85,24 +86,31 @@ public final class DocumentAssembler {
       RowCopies copies) {
     this.bindJoin = bindJoin;
     this.projections = projections;
-    plans = new ArrayList<>(projections.size());
+    this.views = views;
+    plans = Suppliers.memoize(() -> createPlans(headerFilters));
     boolean hasCollections = false;
     for (Projection projection : projections) {
-      plans.add(
-          FetchPlan.create(
-              projection, views, headerFilters, bindJoin.getRunner().getOptions().parameters()));
       hasCollections |= !projection.collections().isEmpty();
     }
     this.copies = copies;
     initialBatchSize = hasCollections ? WIDE_BATCH_SIZE : NARROW_BATCH_SIZE;
     maxBatchSize = initialBatchSize;
-    writer = DocumentJsonWriter.getForSchema(views.getFederation().getSchema());
   }
 
   /** Runs on first use, because many searches have no match to fetch. */
+  private List<FetchPlan> createPlans(List<FieldFilter> headerFilters) {
+    List<FetchPlan> created = new ArrayList<>(projections.size());
+    for (Projection projection : projections) {
+      created.add(
+          FetchPlan.create(
+              projection, views, headerFilters, bindJoin.getRunner().getOptions().parameters()));
+    }
+    return created;
+  }
+
   private List<Fetches> planFetches() {
-    List<Fetches> planned = new ArrayList<>(plans.size());
-    for (FetchPlan plan : plans) {
+    List<Fetches> planned = new ArrayList<>(projections.size());
+    for (FetchPlan plan : plans.get()) {
       List<TargetFetch> targets = new ArrayList<>(plan.targets().size());
       for (FetchPlan.Target target : plan.targets()) {
         targets.add(new TargetFetch(target, bindJoin, copies));
@@ -117,7 +125,8 @@ public final class DocumentAssembler {
 
   /** Returns whether the header's root is fetched, so that ids without a document are dropped. */
   public boolean provesExistence() {
-    return plans.getFirst().readsRoot();
+    return !Collections.disjoint(
+        views.getFederation().getRootGroup().fields(), projections.getFirst().headerFields());
   }
 
   /** Returns whether the materialized views hold all that a fetch reads. */
@@ -181,7 +190,7 @@ public final class DocumentAssembler {
         position -> {
           FetchedParts cachedParts = cached == null ? null : cached.findParts(position.id());
           if (cachedParts != null) {
-            return new FetchedDocument(position, List.of(cachedParts), writer);
+            return new FetchedDocument(position, List.of(cachedParts));
           }
           int index = ids.indexOf(position.id());
           List<FetchedParts> parts = selectParts(batches, index);
@@ -190,17 +199,17 @@ public final class DocumentAssembler {
             lacksRows |= own.lacksReadOnlyRows();
           }
           return new FetchedDocument(
-              position, lacksRows ? fetchSingleDocument(position.id()) : parts, writer);
+              position, lacksRows ? fetchSingleDocument(position.id()) : parts);
         });
   }
 
   /** Only a page uses the cache: a long scan would evict the documents that many users read. */
   private @Nullable CachedBatch findCachedBatch(IdList ids) {
-    boolean isPage = isFirstBatch && ids.size() < WIDE_BATCH_SIZE && plans.size() == 1;
+    boolean isPage = isFirstBatch && ids.size() < WIDE_BATCH_SIZE && projections.size() == 1;
     isFirstBatch = false;
     return isPage
         ? CachedBatch.tryCreate(
-            bindJoin.getRunner(), copies, projections.getFirst(), plans.getFirst(), ids)
+            bindJoin.getRunner(), copies, projections.getFirst(), plans.get().getFirst(), ids)
         : null;
   }
 
@@ -226,7 +235,7 @@ public final class DocumentAssembler {
 
   /** Returns a codec for the documents or companions of the projection with the index. */
   public DocumentCodec createCodec(int projectionIndex) {
-    return new DocumentCodec(bindJoin.getRunner(), plans.get(projectionIndex), writer);
+    return new DocumentCodec(bindJoin.getRunner(), plans.get().get(projectionIndex));
   }
 
   /** Returns the last batch's memory to the query's budget. */
@@ -266,8 +275,8 @@ public final class DocumentAssembler {
   }
 
   private List<TargetFetch.Batch> createBatches(IdList ids, int bytesPerDocument, int maxRows) {
-    List<TargetFetch.Batch> batches = new ArrayList<>(plans.size());
-    for (FetchPlan plan : plans) {
+    List<TargetFetch.Batch> batches = new ArrayList<>(projections.size());
+    for (FetchPlan plan : plans.get()) {
       List<FetchedParts> partsByDocument = new ArrayList<>(ids.size());
       for (int i = 0; i < ids.size(); i++) {
         partsByDocument.add(new FetchedParts(bindJoin.getRunner(), plan));
@@ -299,7 +308,7 @@ public final class DocumentAssembler {
     long byteCount = countBytes(batches, TargetFetch.Batch::getByteCount);
     long heapBytes =
         countBytes(batches, TargetFetch.Batch::getHeapBytes)
-            + (long) BYTES_PER_DOCUMENT * ids.size() * plans.size();
+            + (long) BYTES_PER_DOCUMENT * ids.size() * projections.size();
     reserveMemory(heapBytes);
     if (ids.size() >= WIDE_BATCH_SIZE) {
       long fittingCount = (long) TARGET_BYTES / GROWTH_MARGIN * ids.size() / Math.max(1, byteCount);
@@ -380,7 +389,7 @@ public final class DocumentAssembler {
     }
     for (SharedIdCheck.UncomparedIds uncompared : check.verify(ids)) {
       for (int i = 0; i < batches.size(); i++) {
-        for (FetchPlan.Target target : plans.get(i).targets()) {
+        for (FetchPlan.Target target : plans.get().get(i).targets()) {
           if (uncompared.affects(target.sources())) {
             bindJoin.getRunner().reportUnreachable(List.of(uncompared.unreachableSource()));
             for (DocumentId id : uncompared.ids()) {

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentCodec {
   private final SubqueryRunner runner;
   private final FetchPlan plan;
-  private final DocumentJsonWriter writer;
   private final List<Origin> origins = new ArrayList<>();
 
   private final Map<Origin, Integer> originIndexes = new HashMap<>();
@@ -28,10 +27,9 @@ public final class DocumentCodec {
   private record Origin(
       Shard shard, RowProjection projection, @Nullable CopyContinuation continuation) {}
 
-  DocumentCodec(SubqueryRunner runner, FetchPlan plan, DocumentJsonWriter writer) {
+  DocumentCodec(SubqueryRunner runner, FetchPlan plan) {
     this.runner = runner;
     this.plan = plan;
-    this.writer = writer;
   }
 
   public void write(ByteWriter output, FetchedDocument document) {
@@ -72,6 +70,6 @@ public final class DocumentCodec {
                 origin.continuation()));
       }
     }
-    return new FetchedDocument(new Scan.Position(null, id), List.of(parts), writer);
+    return new FetchedDocument(new Scan.Position(null, id), List.of(parts));
   }
 }

@@ -121,15 +121,14 @@ final class DocumentJsonWriter {
   void writeCollection(
       FetchedParts parts, FetchPlan.Part part, JsonSink sink, boolean numbersAsStrings) {
     CacheEntry entry = numbersAsStrings ? null : parts.findCacheEntry();
-    if (entry != null
-        && entry.tryWriteJson(
-            parts.plan(),
-            part,
-            sink.getBuffer(),
-            (collection, json) -> transcodeCollection(parts, collection, json, false))) {
+    if (entry != null && entry.tryWriteJson(part, sink.getBuffer())) {
       sink.flushIfFull();
-    } else {
-      transcodeCollection(parts, part, sink, numbersAsStrings);
+      return;
+    }
+    transcodeCollection(parts, part, sink, numbersAsStrings);
+    if (entry != null) {
+      entry.addJsonIfChosen(
+          parts.plan(), (collection, json) -> transcodeCollection(parts, collection, json, false));
     }
   }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param parts in fragment order
  * @param targets parts that the same sources hold, and that are therefore fetched in one call
  */
-record FetchPlan(List<Part> parts, List<Target> targets) {
+record FetchPlan(List<Part> parts, List<Target> targets, DocumentJsonWriter writer) {
   private static final int MAX_CACHED_PLANS = 1024;
 
   /** The plans that depend on no filter, which is true of most. */
@@ -158,7 +158,7 @@ record FetchPlan(List<Part> parts, List<Target> targets) {
       }
       target.parts().add(part);
     }
-    return new FetchPlan(parts, targets);
+    return new FetchPlan(parts, targets, writer);
   }
 
   boolean readsRoot() {

@@ -21,15 +21,13 @@ public final class FetchedDocument implements AssembledDocument {
   private final Scan.Position position;
   private final List<FetchedParts> allParts;
   private final FetchedParts parts;
-  private final DocumentJsonWriter writer;
   private final @Nullable Row[] headerRows;
 
   /** Takes the parts of each of the assembler's projections. */
-  FetchedDocument(Scan.Position position, List<FetchedParts> allParts, DocumentJsonWriter writer) {
+  FetchedDocument(Scan.Position position, List<FetchedParts> allParts) {
     this.position = position;
     this.allParts = allParts;
     parts = allParts.getFirst();
-    this.writer = writer;
     headerRows = new Row[parts.plan().parts().size()];
   }
 
@@ -42,7 +40,7 @@ public final class FetchedDocument implements AssembledDocument {
   public FetchedDocument getCompanion(int projectionIndex) {
     return projectionIndex == 0
         ? this
-        : new FetchedDocument(position, List.of(allParts.get(projectionIndex)), writer);
+        : new FetchedDocument(position, List.of(allParts.get(projectionIndex)));
   }
 
   FetchedParts getParts() {
@@ -66,7 +64,7 @@ public final class FetchedDocument implements AssembledDocument {
   /** The results have no companions. */
   List<FetchedDocument> splitByHeader() {
     return parts.splitByHeader().stream()
-        .map(split -> new FetchedDocument(position, List.of(split), writer))
+        .map(split -> new FetchedDocument(position, List.of(split)))
         .toList();
   }
 
@@ -136,12 +134,12 @@ public final class FetchedDocument implements AssembledDocument {
 
   @Override
   public void writeDocument(JsonSink sink, boolean numbersAsStrings) {
-    writer.writeDocument(id(), parts, sink, numbersAsStrings);
+    parts.plan().writer().writeDocument(id(), parts, sink, numbersAsStrings);
   }
 
   @Override
   public void writeCollection(Fragment collection, JsonSink sink, boolean numbersAsStrings) {
-    writer.writeCollection(parts, getPart(collection.getKeyField()), sink, numbersAsStrings);
+    parts.plan().writer().writeCollection(parts, getPart(collection.getKeyField()), sink, numbersAsStrings);
   }
 
   private FetchPlan.Part getPart(Field field) {

@@ -269,6 +269,11 @@ final class GuardedReader implements DocumentReader {
   }
 
   @Override
+  public boolean mayHaveReadOnlySource() {
+    return reader.mayHaveReadOnlySource();
+  }
+
+  @Override
   public Set<Source> findReadOnlySources(Expression filter, Projection projection) {
     return reader.findReadOnlySources(filter, projection);
   }

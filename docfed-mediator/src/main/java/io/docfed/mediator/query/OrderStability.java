@@ -20,6 +20,9 @@ record OrderStability(
     PreparedQuery query, RowKeys rowKeys, Set<Expression> unversionedSlots, DocumentReader reader) {
   /** Returns the number of leading sort keys that a row keeps while it exists. */
   int countStableKeys() {
+    if (unversionedSlots.isEmpty() && !reader.mayHaveReadOnlySource()) {
+      return query.plan().sortKeys().size();
+    }
     return (int)
         query.plan().sortKeys().stream().takeWhile(key -> !mayChange(key.expression())).count();
   }

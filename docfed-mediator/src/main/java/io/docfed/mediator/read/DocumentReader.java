@@ -81,6 +81,11 @@ public interface DocumentReader {
   /** Returns the subqueries that have run, if the options asked for a trace. */
   List<SubqueryTrace> getTrace();
 
+  /** Returns false only if {@link #findReadOnlySources} is always empty. */
+  default boolean mayHaveReadOnlySource() {
+    return true;
+  }
+
   /** Returns the read-only sources that may hold the projection of a match of the filter. */
   default Set<Source> findReadOnlySources(Expression filter, Projection projection) {
     return Set.of();

@@ -248,6 +248,11 @@ final class FederatedReader implements DocumentReader {
   }
 
   @Override
+  public boolean mayHaveReadOnlySource() {
+    return runner.getFederation().hasReadOnlySource();
+  }
+
+  @Override
   public Set<Source> findReadOnlySources(Expression filter, Projection projection) {
     return runner.getFederation().hasReadOnlySource()
         ? Sets.filter(

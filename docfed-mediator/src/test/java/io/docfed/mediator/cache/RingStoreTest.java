@@ -1,13 +1,16 @@
 package io.docfed.mediator.cache;
 
+import org.jspecify.annotations.Nullable;
+import io.docfed.model.io.ByteWriter;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RingStoreTest {
@@ -21,7 +24,7 @@ class RingStoreTest {
     for (int step = 0; step < 100_000; step++) {
       // The tags are distinct, so no key can return the value of another.
       long hash = (long) random.nextInt(2000) * 0x9E3779B97F4A7C15L;
-      byte[] value = store.findValue(hash);
+      byte[] value = findValue(hash);
       if (value != null) {
         assertThat(value).isEqualTo(expectedValues.get(hash));
         hitCount++;
@@ -43,23 +46,27 @@ class RingStoreTest {
 
     for (int step = 0; step < 10_000; step++) {
       putValue(random.nextLong() << 2, new byte[2000]);
-      assertThat(store.findValue(1)).containsExactly(1);
+      assertThat(findValue(1)).containsExactly(1);
     }
 
-    assertThat(store.findValue(2)).isNull();
+    assertThat(findValue(2)).isNull();
   }
 
   @Test
-  void cutsAValueWhenItMovesToTheFront() {
-    store.putValue(1, new byte[] {1, 2, 3, 4}, 3, 2);
-    assertThat(store.findValue(1)).containsExactly(1, 2, 3);
+  void suffixCanBeCopiedUntilItIsOverwrittenAndDoesNotMove() {
+    store.putValue(1, new byte[] {1, 2, 3, 4, 5, 6}, 2, 3);
+    RingStore.Value first = requireNonNull(store.findValue(1));
+    ByteWriter output = new ByteWriter();
+    assertThat(first.tryCopySuffix(1, 2, output)).isTrue();
 
     for (int step = 0; step < 2000; step++) {
       putValue(random.nextLong() << 2, new byte[2000]);
-      assertThat(store.findValue(1)).startsWith(1, 2);
+      assertThat(findValue(1)).containsExactly(1, 2);
     }
 
-    assertThat(store.findValue(1)).containsExactly(1, 2);
+    assertThat(first.tryCopySuffix(1, 2, output)).isFalse();
+    assertThat(output.toByteArray()).containsExactly(4, 5);
+    assertThat(requireNonNull(store.findValue(1)).getSuffixLength()).isZero();
   }
 
   @Test
@@ -75,7 +82,7 @@ class RingStoreTest {
                   Arrays.fill(expected, (byte) key);
                   long hash = key * 4097L;
                   store.prefetchValues(new long[] {hash});
-                  byte[] value = store.findValue(hash);
+                  byte[] value = findValue(hash);
                   if (value == null) {
                     putValue(hash, expected);
                   }
@@ -86,8 +93,13 @@ class RingStoreTest {
     assertThat(tornCount).isZero();
   }
 
+  private byte @Nullable [] findValue(long hash) {
+    RingStore.Value value = store.findValue(hash);
+    return value == null ? null : value.getBytes();
+  }
+
   private void putValue(long hash, byte[] value) {
-    store.putValue(hash, value, value.length, value.length);
+    store.putValue(hash, value, value.length, 0);
   }
 
   @Test

@@ -125,7 +125,12 @@ public final class ViewPlanner implements ViewAccess {
   }
 
   boolean isServed(MaterializedView view) {
-    return directory.listShards(view.name()).stream().anyMatch(ViewDirectory.ViewShard::isServed);
+    for (ViewDirectory.ViewShard shard : directory.listShards(view.name())) {
+      if (shard.isServed()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
