@@ -1,5 +1,6 @@
 package io.docfed.cli;
 
+import io.docfed.server.runtime.CarrierLimit;
 import io.docfed.cli.agent.HostAgent;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
@@ -76,6 +77,9 @@ final class NodeCommand implements Callable<Integer> {
     }
     if (cluster.holdsCluster()) {
       cluster.linkNodeDirectory(config.getNode(name).getName(), dataDirectory.getPath());
+    }
+    if (role == Topology.Role.MEDIATOR) {
+      CarrierLimit.startAdjusting();
     }
     RunningNode node = RunningNode.start(config, name, dataDirectory.getPath());
     Runtime.getRuntime()

@@ -61,6 +61,8 @@ import org.slf4j.LoggerFactory;
 public final class ClientServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClientServer.class);
   private static final int MAX_EVENT_LOOPS = 12;
+  private static final int CORES_PER_LOOP = 5;
+  private static final int CORES_PER_TLS_LOOP = 3;
   private static final int MAX_DRAIN_GRACE_FACTOR = 5;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
@@ -107,12 +109,7 @@ public final class ClientServer implements AutoCloseable {
         options.auditMaxBytes() == 0
             ? null
             : new AuditLog(dataDirectory.resolve("audit"), options.auditMaxBytes());
-    // On saturated processors each thread gets an equal share. With few event loops, requests would
-    // wait in their sockets, where admission control cannot refuse them.
-    listeners =
-        new ClientListeners(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_EVENT_LOOPS));
-    ServerMetrics metrics = new ServerMetrics(admission, listeners::getConnectionCount);
+    ServerMetrics metrics = new ServerMetrics(admission, this::countConnections);
     StorageSettings auditStorage = options.auditStorage();
     auditMover =
         auditStorage == null
@@ -123,6 +120,7 @@ public final class ClientServer implements AutoCloseable {
       auditMover.start();
     }
     tracker = new RequestTracker(admission, metrics, auditLog, options.slowQueryThreshold());
+    listeners = new ClientListeners(countEventLoops(tls != null), tracker::getActiveCount);
     QueryTracer.Settings tracing = options.tracing();
     tracer =
         tracing == null
@@ -182,6 +180,22 @@ public final class ClientServer implements AutoCloseable {
       throw e;
     }
     Thread.ofPlatform().daemon().name("warm-up").start(() -> monitoring.warmUpWhenReady(warmUp));
+  }
+
+  /**
+   * Fewer loops wake less often. But on saturated processors each thread gets an equal share, and
+   * with too few, requests would wait in their sockets, where admission control cannot refuse them.
+   */
+  private static int countEventLoops(boolean encrypts) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return Math.clamp(
+        coreCount / (encrypts ? CORES_PER_TLS_LOOP : CORES_PER_LOOP),
+        Math.clamp(coreCount / 2, 2, 3),
+        MAX_EVENT_LOOPS);
+  }
+
+  private int countConnections() {
+    return listeners.getConnectionCount();
   }
 
   private WarmUp createWarmUp(MediatorRuntime runtime, AccountDirectory accounts, Clock clock) {

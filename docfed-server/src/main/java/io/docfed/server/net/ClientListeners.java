@@ -1,5 +1,9 @@
 package io.docfed.server.net;
 
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoEventLoop;
+import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -32,12 +36,18 @@ public final class ClientListeners implements AutoCloseable {
   private final ChannelGroup serverChannels;
   private final ChannelGroup connections;
 
-  public ClientListeners(int threadCount) {
+  /** The event loops are paced by requestCount, the number of running requests. */
+  public ClientListeners(int threadCount, IntSupplier requestCount) {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory("client-io", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+          @Override
+          protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... unused) {
+            return new PacedEventLoop(this, executor, factory, requestCount);
+          }
+        };
     serverChannels = new DefaultChannelGroup(eventLoops.next(), true);
     connections = new DefaultChannelGroup(eventLoops.next(), true);
   }

@@ -28,7 +28,7 @@ import java.util.function.Function;
  */
 final class LoopbackClient implements AutoCloseable {
   private final String token = Tokens.generateToken();
-  private final ClientListeners listeners = new ClientListeners(2);
+  private final ClientListeners listeners = new ClientListeners(2, () -> 0);
   private final URI baseUri;
 
   /** {@code protocolFactory} takes the hash of the administrator's token. */
