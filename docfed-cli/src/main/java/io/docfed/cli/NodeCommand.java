@@ -1,6 +1,5 @@
 package io.docfed.cli;
 
-import io.docfed.server.runtime.CarrierLimit;
 import io.docfed.cli.agent.HostAgent;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
@@ -9,6 +8,7 @@ import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.RunningNode;
 import io.docfed.rpc.Topology;
+import io.docfed.server.runtime.CarrierLimit;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

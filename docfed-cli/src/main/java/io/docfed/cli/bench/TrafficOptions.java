@@ -87,8 +87,8 @@ final class TrafficOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The driver's event loops. Default: one for every 4 cores.")
-  private int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4);
+      description = "The driver's event loops. Default: one for every 3 cores.")
+  private int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3);
 
   @Option(
       names = "--timeout",

@@ -1,21 +1,21 @@
 package io.docfed.mediator.cache;
 
-import io.docfed.model.io.ByteWriter;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.lang.invoke.VarHandle;
 import static java.util.Objects.requireNonNull;
 
+import io.docfed.model.io.ByteWriter;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A lossy map from hashes to bytes, outside the heap so that no collection copies it. New values
- * overwrite the oldest, and one that is read in the older half moves to the front. Readers take no lock. Memory is
- * allocated as it fills. Thread-safe.
+ * overwrite the oldest, and one that is read in the older half moves to the front. Readers take no
+ * lock. Memory is allocated as it fills. Thread-safe.
  */
 public final class RingStore {
   /** Holds nothing. */
@@ -190,7 +190,8 @@ public final class RingStore {
 
     /** Copies bytes from start within the value at the position, and returns if they are valid. */
     boolean tryCopy(long position, int start, byte[] target, int targetStart, int length) {
-      getSegment(position).get(getOffset(position) + PREFIX_BYTES + start, target, targetStart, length);
+      getSegment(position)
+          .get(getOffset(position) + PREFIX_BYTES + start, target, targetStart, length);
       return !isOverwritten(position);
     }
 

@@ -1,6 +1,5 @@
 package io.docfed.mediator.fetch;
 
-import java.util.Collections;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
@@ -14,6 +13,7 @@ import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.planner.rewrite.ViewSelector;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;

@@ -139,7 +139,10 @@ public final class FetchedDocument implements AssembledDocument {
 
   @Override
   public void writeCollection(Fragment collection, JsonSink sink, boolean numbersAsStrings) {
-    parts.plan().writer().writeCollection(parts, getPart(collection.getKeyField()), sink, numbersAsStrings);
+    parts
+        .plan()
+        .writer()
+        .writeCollection(parts, getPart(collection.getKeyField()), sink, numbersAsStrings);
   }
 
   private FetchPlan.Part getPart(Field field) {

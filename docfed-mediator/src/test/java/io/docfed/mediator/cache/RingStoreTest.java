@@ -1,16 +1,16 @@
 package io.docfed.mediator.cache;
 
-import org.jspecify.annotations.Nullable;
-import io.docfed.model.io.ByteWriter;
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.docfed.model.io.ByteWriter;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RingStoreTest {

@@ -1,9 +1,5 @@
 package io.docfed.server.net;
 
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.IoEventLoop;
-import java.util.concurrent.Executor;
-import java.util.function.IntSupplier;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -12,6 +8,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -24,8 +22,10 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** The sockets on which a mediator accepts clients, their connections and their event loops. */
 public final class ClientListeners implements AutoCloseable {
@@ -44,7 +44,8 @@ public final class ClientListeners implements AutoCloseable {
             new DefaultThreadFactory("client-io", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
           @Override
-          protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... unused) {
+          protected IoEventLoop newChild(
+              Executor executor, IoHandlerFactory factory, Object... unused) {
             return new PacedEventLoop(this, executor, factory, requestCount);
           }
         };
