@@ -51,3 +51,17 @@ The owner can add an attachment between the check and the write, and [the cascad
 | The check leaves a journal record under the request's hash, and the write of that commit compares the counters around its own deletes | Chosen. The cascade then acts like a restricting key: the node waits, and loses nothing |
 
 The record costs a move one flush at each replica, and expires at the horizon.
+
+## Live sources
+
+Their tables have no row trigger, and [five kinds of effect went unseen](bugs/live-amendment-destroys-unshown-data.md).
+
+| Effect of a trigger or a cascade | Chosen | Rejected, and why |
+|---|---|---|
+| Deletes an item that the amendment does not name | refused, as in a managed database. The officer can name it | Adding it to the amendment: its unmapped columns, the user's hidden collections and the rule for moves would each need a second check |
+| Writes a row outside the view, or a table in another source's publication | refused | Listing it as unmapped data: another source would capture it later, and a snapshot would hold half of the transaction |
+| Updates or inserts a row of the document | part of the amendment. The preview shows what the database has stored | Refusing it excludes a header's total |
+| Replaces an unmapped value of another row of the document | listed. All remaining rows are compared, up to 10,000 of a table, in managed databases too | |
+| Deletes a row that arrived after a move's check | `MoveGuard` observes the real deletes, and the amendment is refused | Row locks stop only inserts that have a foreign key |
+
+Sequences advance just before the prepare, because a rollback does not undo that, and a preview must not use up the owner's ids.

@@ -209,6 +209,9 @@ final class SimulatedWriter implements OwnerWriter {
     }
 
     @Override
+    public void addMovedRows(DocumentChange removal) {}
+
+    @Override
     public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
       beginCall();
       if (transactions.stream()

@@ -77,6 +77,20 @@ final class LockedDocument implements AutoCloseable {
     return transaction.listAffectedData(change);
   }
 
+  /** Like {@link #listAffectedData}, and makes the write fail if the owner adds such data. */
+  synchronized List<UnmappedData> checkMove(DocumentChange removal) {
+    if (!removal.rows().isEmpty()) {
+      transaction.addMovedRows(removal);
+    }
+    return listAffectedData(removal);
+  }
+
+  /** Returns the results of {@link #writeChange} for a preview, which verifies no mirror. */
+  synchronized OwnerCall.StoredChanges writeChanges(List<DocumentChange> changes) {
+    List<DocumentChange> stored = changes.stream().map(this::writeChange).toList();
+    return new OwnerCall.StoredChanges(stored, hasOtherValues);
+  }
+
   /**
    * Returns the change as the database has stored it, with the rows in key order and without
    * versions.
@@ -160,12 +174,23 @@ final class LockedDocument implements AutoCloseable {
   }
 
   /**
-   * The mediator has decided which sources hold which rows, so the database may change only values.
+   * The mediator has decided which sources hold which rows, and has checked the unmapped data and
+   * the policy only for those that it deletes. So the database may only change values and add
+   * items.
    */
   private void checkEffect(RowChange stored, RowChange expected, boolean isRequested) {
     Row storedRow = stored.after();
     Row expectedRow = expected.after();
     boolean isHeader = stored.fragmentIndex() == Schema.HEADER_INDEX;
+    if (storedRow == null && !isRequested && !isHeader) {
+      throw new DocfedException(
+          ErrorCode.INVALID_REQUEST,
+          "source %s refuses the data: a trigger or a cascade of its database deletes the item %s of %s; delete that item in the amendment too"
+              .formatted(
+                  environment.source(),
+                  stored.getKey(),
+                  environment.federation().getSchema().getFragment(stored.fragmentIndex())));
+    }
     boolean isAllowed =
         (storedRow == null || expectedRow == null)
             ? !isRequested && !isHeader

@@ -135,7 +135,8 @@ public final class OwnerAmendments implements AutoCloseable {
         return OwnerCall.LockRows.encodeResult(lockRows(lock));
       }
       case OwnerCall.Prepare prepare -> endPrepare(beginPrepare(prepare)).write(output);
-      case OwnerCall.CheckChanges(List<DocumentChange> changes) -> checkChanges(changes);
+      case OwnerCall.CheckChanges(List<DocumentChange> changes) ->
+          checkChanges(changes).write(output);
       case OwnerCall.ListAffectedData query ->
           Codecs.writeList(output, listAffectedData(query), UnmappedData::write);
       case OwnerCall.ListWriteRules _ ->
@@ -270,22 +271,21 @@ public final class OwnerAmendments implements AutoCloseable {
   /**
    * The amendment will compute its changes from the locked rows, so outdated ones prove nothing.
    */
-  private void checkChanges(List<DocumentChange> changes) {
+  private OwnerCall.StoredChanges checkChanges(List<DocumentChange> changes) {
     try (LockedDocument document = beginTransaction(changes.getFirst().id())) {
-      for (DocumentChange change : changes) {
-        document.writeChange(change);
-      }
+      return document.writeChanges(changes);
     } catch (DocfedException e) {
       if (e.getCode() != ErrorCode.VERSION_CONFLICT) {
         throw e;
       }
+      return new OwnerCall.StoredChanges(changes, false);
     }
   }
 
   private List<UnmappedData> listAffectedData(OwnerCall.ListAffectedData call) {
     OpenAttempt open = openAttempts.get(call.attemptId());
     if (open != null) {
-      return open.document().listAffectedData(call.change());
+      return open.document().checkMove(call.change());
     }
     try (LockedDocument document = beginTransaction(call.change().id())) {
       return document.listAffectedData(call.change());

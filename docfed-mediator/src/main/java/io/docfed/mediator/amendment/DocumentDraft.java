@@ -237,25 +237,17 @@ final class DocumentDraft {
    */
   Map<Source, List<UnmappedData>> previewChanges(
       AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
-    PreviewDryRun dryRun = reader.createPreviewDryRun(guard);
+    PreviewDryRun dryRun = reader.createPreviewDryRun(guard, sink);
     UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck(request);
     boolean mayCollide =
         guard.hasRowFilter() && request.operation() instanceof AmendmentRequest.Create;
-    computeChanges(
-        request,
-        guard,
-        unmappedData,
-        mayCollide,
-        (source, change) -> {
-          dryRun.accept(source, change);
-          sink.accept(source, change);
-        });
+    computeChanges(request, guard, unmappedData, mayCollide, dryRun);
     // A source would try such a create on the rows of a hidden document with its id.
-    if (mayCollide) {
-      return Map.of();
+    if (!mayCollide) {
+      dryRun.checkAtSources();
     }
-    dryRun.checkAtSources();
-    return unmappedData.listAffectedData(dryRun.getTriedChanges());
+    dryRun.releaseChanges();
+    return mayCollide ? Map.of() : unmappedData.listAffectedData(dryRun.getTriedChanges());
   }
 
   /**

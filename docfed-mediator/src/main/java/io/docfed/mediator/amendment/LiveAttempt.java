@@ -171,9 +171,7 @@ final class LiveAttempt implements AutoCloseable {
     return lockedRows.containsKey(source);
   }
 
-  /**
-   * Lists the unmapped data of rows that this attempt has locked, so that none can be added later.
-   */
+  /** Lists the unmapped data of locked rows that move. The prepare fails if the owner adds any. */
   CompletableFuture<List<UnmappedData>> listAffectedData(Source source, DocumentChange change) {
     inspectedSources.add(source);
     return send(source, new OwnerCall.ListAffectedData(attemptId, change));

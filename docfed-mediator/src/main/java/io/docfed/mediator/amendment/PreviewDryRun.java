@@ -4,18 +4,26 @@ import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.change.RowKey;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import io.docfed.source.wire.OwnerCall;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Has the sources try the changes of a preview, as they would try those of its amendment. */
+/**
+ * Has the sources try the changes of a preview, as they would try those of its amendment. It holds
+ * them back from the output until the databases of live sources have said what they would store.
+ */
 final class PreviewDryRun implements ChangeRouter.Sink {
   /** Larger changes reach a source only through the commit log, which a preview must not write. */
   private static final int MAX_BYTES = 1 << 20;
@@ -29,13 +37,24 @@ final class PreviewDryRun implements ChangeRouter.Sink {
   private final PolicyGuard guard;
   private final Map<Source, List<RowChange>> rowsBySource = new LinkedHashMap<>();
   private final ByteWriter encodedRows = new ByteWriter();
+  private final List<Map.Entry<Source, RowChange>> heldChanges = new ArrayList<>();
+  private final ChangeRouter.Sink output;
+  private final boolean hasLiveWrites;
   private long hiddenTextCount;
 
-  PreviewDryRun(CoordinatorContext context, DocumentId id, Snapshot snapshot, PolicyGuard guard) {
+  PreviewDryRun(
+      CoordinatorContext context,
+      DocumentId id,
+      Snapshot snapshot,
+      PolicyGuard guard,
+      ChangeRouter.Sink output) {
+    this.output = output;
     this.guard = guard;
     this.context = context;
     this.id = id;
     this.snapshot = snapshot;
+    hasLiveWrites =
+        context.federation().listLiveSources().stream().anyMatch(Source::hasPreparedWrites);
   }
 
   @Override
@@ -44,6 +63,16 @@ final class PreviewDryRun implements ChangeRouter.Sink {
       measureChange(source, change);
       rowsBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(change);
     }
+    heldChanges.add(Map.entry(source, change));
+    if (isTooLarge() || !hasLiveWrites) {
+      releaseChanges();
+    }
+  }
+
+  /** Passes on the changes that were held back. */
+  void releaseChanges() {
+    heldChanges.forEach(held -> output.accept(held.getKey(), held.getValue()));
+    heldChanges.clear();
   }
 
   private void measureChange(Source source, RowChange change) {
@@ -78,18 +107,51 @@ final class PreviewDryRun implements ChangeRouter.Sink {
   /** Throws a source's refusal of {@link #getTriedChanges}. */
   void checkAtSources() {
     SourceCalls<Void> calls = new SourceCalls<>();
+    Map<Source, OwnerCall.StoredChanges> liveResults = new ConcurrentHashMap<>();
     getTriedChanges()
         .forEach(
-            (source, rows) ->
-                calls.add(
-                    source,
-                    context
-                        .writer()
-                        .checkChanges(
-                            context.federation().getShard(source, id),
-                            List.of(new DocumentChange(id, rows)),
-                            snapshot,
-                            Deadline.after(PageFetcher.CALL_TIMEOUT))));
+            (source, rows) -> {
+              List<DocumentChange> changes = List.of(new DocumentChange(id, rows));
+              Deadline deadline = Deadline.after(PageFetcher.CALL_TIMEOUT);
+              calls.add(
+                  source,
+                  source.hasPreparedWrites()
+                      ? context
+                          .writer()
+                          .callOwnerDatabase(source, new OwnerCall.CheckChanges(changes), deadline)
+                          .thenAccept(stored -> liveResults.put(source, stored))
+                      : context
+                          .writer()
+                          .checkChanges(
+                              context.federation().getShard(source, id),
+                              changes,
+                              snapshot,
+                              deadline));
+            });
     calls.awaitWrites();
+    for (Source source : getTriedChanges().keySet()) {
+      OwnerCall.StoredChanges stored = liveResults.get(source);
+      if (stored != null && stored.hasOtherValues()) {
+        replaceChanges(source, stored.changes().getFirst().rows());
+      }
+    }
+  }
+
+  /** Keeps the order, in which the header is first and the halves of a moved row are adjacent. */
+  private void replaceChanges(Source source, List<RowChange> storedRows) {
+    Map<RowKey, RowChange> storedByKey = new LinkedHashMap<>();
+    storedRows.forEach(row -> storedByKey.put(RowKey.ofChange(id, row), row));
+    heldChanges.replaceAll(
+        held ->
+            held.getKey().equals(source)
+                ? Map.entry(
+                    source,
+                    Objects.requireNonNullElse(
+                        storedByKey.remove(RowKey.ofChange(id, held.getValue())), held.getValue()))
+                : held);
+    for (RowChange row : storedByKey.values()) {
+      int index = row.fragmentIndex() == Schema.HEADER_INDEX ? 0 : heldChanges.size();
+      heldChanges.add(index, Map.entry(source, row));
+    }
   }
 }

@@ -231,8 +231,8 @@ final class SourceReader {
     return new ComputedValues(context, id, snapshot, request, output);
   }
 
-  PreviewDryRun createPreviewDryRun(PolicyGuard guard) {
-    return new PreviewDryRun(context, id, snapshot, guard);
+  PreviewDryRun createPreviewDryRun(PolicyGuard guard, ChangeRouter.Sink output) {
+    return new PreviewDryRun(context, id, snapshot, guard, output);
   }
 
   private boolean setsPartitioningField(AmendmentRequest request) {

@@ -133,10 +133,6 @@ public final class RemoteSources implements SourceClient, ShardWriter, AutoClose
   @Override
   public CompletableFuture<Void> checkChanges(
       Shard shard, List<DocumentChange> changes, Snapshot snapshot, Deadline deadline) {
-    if (shard.source().hasPreparedWrites()) {
-      return callOwnerDatabase(shard.source(), new OwnerCall.CheckChanges(changes), deadline)
-          .thenAccept(_ -> {});
-    }
     return sendChanges(
         SourceMethods.CHECK_CHANGES,
         replicaSets.get(shard.index()),

@@ -96,7 +96,7 @@ public sealed interface OwnerCall<R> {
 
     @Override
     public StoredChanges readResult(Schema schema, ByteReader input) {
-      return new StoredChanges(Codecs.readList(input, DocumentChange::read), input.readBoolean());
+      return StoredChanges.read(input);
     }
 
     @Override
@@ -116,6 +116,10 @@ public sealed interface OwnerCall<R> {
       Codecs.writeList(output, changes, DocumentChange::write);
       output.writeBoolean(hasOtherValues);
     }
+
+    static StoredChanges read(ByteReader input) {
+      return new StoredChanges(Codecs.readList(input, DocumentChange::read), input.readBoolean());
+    }
   }
 
   /** Ends the attempt. Unless isCommitted is true, the node has the log decide. */
@@ -129,15 +133,23 @@ public sealed interface OwnerCall<R> {
   }
 
   /** Tries the changes of a preview, and rolls them back. */
-  record CheckChanges(List<DocumentChange> changes) implements WithoutResult {
+  record CheckChanges(List<DocumentChange> changes) implements OwnerCall<StoredChanges> {
     @Override
     public void write(ByteWriter output) {
       output.writeByte(4);
       Codecs.writeList(output, changes, DocumentChange::write);
     }
+
+    @Override
+    public StoredChanges readResult(Schema schema, ByteReader input) {
+      return StoredChanges.read(input);
+    }
   }
 
-  /** Lists unmapped data, under the attempt's locks if it has any. */
+  /**
+   * Lists unmapped data. With an attempt, the change is the removal of locked rows that move to
+   * another source, and the attempt's prepare fails if it affects any by then.
+   */
   record ListAffectedData(String attemptId, DocumentChange change)
       implements OwnerCall<List<UnmappedData>> {
     @Override

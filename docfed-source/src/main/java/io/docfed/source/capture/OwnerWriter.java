@@ -83,12 +83,18 @@ public interface OwnerWriter extends AutoCloseable {
 
     /**
      * Like {@link #tryWriteRows}, for a document that is locked whole. Throws INVALID_REQUEST
-     * unless the other changed rows belong to that document.
+     * unless the other changed rows belong to that document and to the source's views.
      */
     void writeRowsWithEffects(List<RowChange> changes);
 
     /** Returns the unmapped data that the change would delete or update, and changes nothing. */
     List<UnmappedData> listAffectedData(DocumentChange change);
+
+    /**
+     * Marks rows that move to another source. A later write that deletes them throws
+     * INVALID_REQUEST if that affects unmapped data, which the owner may add at any time.
+     */
+    void addMovedRows(DocumentChange removal);
 
     /**
      * Deletes and then inserts entries. Returns false if no entry equals a removed one, or if the

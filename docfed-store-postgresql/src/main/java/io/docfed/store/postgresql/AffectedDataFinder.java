@@ -35,8 +35,8 @@ final class AffectedDataFinder {
       SELECT FROM managed JOIN pg_trigger ON tgrelid = id
         WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname NOT IN ({})
       UNION ALL SELECT FROM managed JOIN pg_constraint ON confrelid = id
-        WHERE confdeltype IN ('n', 'd')
-          OR (conrelid NOT IN (TABLE managed) AND (confdeltype = 'c' OR confupdtype IN ('c', 'n', 'd')))""";
+        WHERE confdeltype IN ('n', 'd') OR confupdtype IN ('c', 'n', 'd')
+          OR (conrelid NOT IN (TABLE managed) AND confdeltype = 'c')""";
 
   /** Omits the catalog and the side tables. A partition has the name of its root. */
   private static final String COUNTER_QUERY =
@@ -52,6 +52,9 @@ final class AffectedDataFinder {
       """
       SELECT DISTINCT relation::regclass::text FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation
       WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')""";
+
+  /** Of a table with more rows of the document, only the updated ones are compared. */
+  private static final int MAX_COMPARED_ROW_COUNT = 10_000;
 
   /**
    * The rows of one table that this session has deleted and updated.
@@ -119,8 +122,8 @@ final class AffectedDataFinder {
     return affected;
   }
 
-  /** Runs the statements of a change that only deletes, and returns what they have affected. */
-  List<UnmappedData> deleteRows(DocumentChange change, List<Sql> statements) throws SQLException {
+  /** Runs the write of a change that only deletes, and returns what it has affected. */
+  List<UnmappedData> deleteRows(DocumentChange change, MoveGuard.Write write) throws SQLException {
     List<UnmappedData> affected = new ArrayList<>();
     for (MappedTable table : tables) {
       Sql condition = matchRows(table, change, _ -> true);
@@ -128,7 +131,7 @@ final class AffectedDataFinder {
         affected.addAll(new UnmappedColumnReader(connection, table).listDeleted(condition, false));
       }
     }
-    countEffects(statements, true);
+    countEffects(write, true);
     countEffects(List.of(OwnerRules.formatConstraintCheck(connection)), true);
     addCountedRows(affected);
     return affected;
@@ -142,12 +145,13 @@ final class AffectedDataFinder {
         (key, count) -> affected.add(new UnmappedData(key.getKey(), null, key.getValue(), count)));
   }
 
-  /** Returns the steps that find the values which triggers have replaced in the updated rows. */
+  /** Returns the steps that find the values which triggers have replaced in the remaining rows. */
   private List<Database.Work<List<UnmappedData>>> prepareComparisons(DocumentChange change)
       throws SQLException {
     List<Database.Work<List<UnmappedData>>> comparisons = new ArrayList<>();
-    for (MappedTable table : tables) {
-      Sql condition = matchRows(table, change, row -> row.before() != null && row.after() != null);
+    boolean writesRows = change.rows().stream().anyMatch(row -> row.after() != null);
+    for (MappedTable table : writesRows ? tables : List.<MappedTable>of()) {
+      Sql condition = matchComparedRows(table, change);
       if (!condition.equals(Sql.FALSE)) {
         UnmappedColumnReader reader = new UnmappedColumnReader(connection, table);
         Table<UnmappedColumn, String, Long> hashes = reader.hashValues(condition);
@@ -155,6 +159,19 @@ final class AffectedDataFinder {
       }
     }
     return comparisons;
+  }
+
+  private Sql matchComparedRows(MappedTable table, DocumentChange change) throws SQLException {
+    Sql isInDocument = table.matchIds("t", IdList.of(change.id()));
+    return Sql.of(
+                "SELECT FROM {} t WHERE {} OFFSET {} LIMIT 1",
+                table.getSqlName(),
+                isInDocument,
+                MAX_COMPARED_ROW_COUNT)
+            .queryExists(connection)
+        ? matchRows(table, change, row -> row.before() != null && row.after() != null)
+        : Sql.and(
+            isInDocument, Sql.of("NOT ({})", matchRows(table, change, row -> row.after() == null)));
   }
 
   /**
@@ -195,19 +212,22 @@ final class AffectedDataFinder {
                 .matchAny("t", Lists.transform(rows, RowChange::getKey)));
   }
 
+  private void countEffects(List<Sql> statements, boolean areDeletes) throws SQLException {
+    if (!statements.isEmpty()) {
+      countEffects(() -> Sql.join("; ", statements).execute(connection), areDeletes);
+    }
+  }
+
   /**
-   * Runs the statements, and adds their effects to rowCounts. {@link WriteGuard#ROW_TRIGGER} lets
-   * them reach only the unmapped columns of a mapped table.
+   * Runs the write, and adds its effects to rowCounts. Deletes of other mapped rows are not among
+   * them, because {@link WriteGuard#ROW_TRIGGER} and a live source's transaction refuse those.
    *
    * @param areDeletes true if every update of a mapped table is such an effect
    */
-  private void countEffects(List<Sql> statements, boolean areDeletes) throws SQLException {
-    if (statements.isEmpty()) {
-      return;
-    }
+  private void countEffects(MoveGuard.Write write, boolean areDeletes) throws SQLException {
     // The counters include earlier transactions that the session has not reported yet.
     Map<String, Counters> earlier = readCounters();
-    Sql.join("; ", statements).execute(connection);
+    write.run();
     Map<String, Counters> changes = readCounters();
     earlier.forEach(
         (id, counters) -> changes.computeIfPresent(id, (_, later) -> later.subtract(counters)));

@@ -127,6 +127,10 @@ public final class MappedDatabase {
         .listAffectedData(change, statementWriter);
   }
 
+  public MoveGuard createMoveGuard(List<DocumentChange> removals) {
+    return new MoveGuard(settings, removals);
+  }
+
   public List<WriteRule> listWriteRules(Connection connection, List<MappedTable> tables)
       throws SQLException {
     return WriteRuleReader.readRules(connection, tables);

@@ -20,7 +20,12 @@ import java.util.stream.Collectors;
  * Fails the write of a move that would destroy unmapped data, which the owner has added since the
  * move was checked. It observes the deletes themselves, so no insert can come in between.
  */
-final class MoveGuard {
+public final class MoveGuard {
+  /** Runs statements in the observed transaction. */
+  public interface Write {
+    void run() throws SQLException;
+  }
+
   private record ItemId(DocumentId id, int fragmentIndex, Object key) {}
 
   private record FragmentId(DocumentId id, int fragmentIndex) {}
@@ -46,12 +51,38 @@ final class MoveGuard {
     return movedFragments.isEmpty() && movedItems.isEmpty();
   }
 
-  /** Deletes the change's moved rows, and returns the rest of the change. */
+  /** Deletes the change's moved rows from a managed database, and returns the other rows. */
   DocumentChange deleteMovedRows(
       Connection connection,
       List<MappedTable> tables,
       DocumentChange change,
       Function<DocumentChange, List<Sql>> statementWriter)
+      throws SQLException {
+    return deleteMovedRows(
+        connection,
+        tables,
+        change,
+        moved -> () -> Sql.join("; ", statementWriter.apply(moved)).execute(connection),
+        message ->
+            () ->
+                Sql.of(
+                        "SELECT {}({})",
+                        settings.getSideTable(SideTables.RAISE_FUNCTION),
+                        Sql.bind(message, "text"))
+                    .execute(connection));
+  }
+
+  /**
+   * Deletes the change's moved rows, and returns the other rows.
+   *
+   * @param failureFactory returns a write that throws an error with the message
+   */
+  public DocumentChange deleteMovedRows(
+      Connection connection,
+      List<MappedTable> tables,
+      DocumentChange change,
+      Function<DocumentChange, Write> deleteFactory,
+      Function<String, Write> failureFactory)
       throws SQLException {
     if (isEmpty()) {
       return change;
@@ -65,20 +96,17 @@ final class MoveGuard {
     }
     String locations =
         new AffectedDataFinder(settings, connection, tables)
-            .deleteRows(moved, statementWriter.apply(moved)).stream()
+            .deleteRows(moved, deleteFactory.apply(moved)).stream()
                 .filter(data -> data.columnDefault() == null)
                 .map(UnmappedData::describeLocation)
                 .distinct()
                 .collect(Collectors.joining(", "));
     if (!locations.isEmpty()) {
-      String message =
-          "document %s moves to another source, which would destroy data that was added after the move was checked: %s; save that data, and remove it"
-              .formatted(id, locations);
-      Sql.of(
-              "SELECT {}({})",
-              settings.getSideTable(SideTables.RAISE_FUNCTION),
-              Sql.bind(message, "text"))
-          .execute(connection);
+      failureFactory
+          .apply(
+              "document %s moves to another source, which would destroy data that was added after the move was checked: %s; save that data, and remove it"
+                  .formatted(id, locations))
+          .run();
     }
     return new DocumentChange(id, rowsByIsMoved.getOrDefault(false, List.of()));
   }

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * write advances the sequences past them. No code of docfed runs when the owner releases the
  * tables.
  */
-final class OwnerSequences {
+public final class OwnerSequences {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerSequences.class);
 
   /** Finds the sequence of an identity column, or of a default that is a call of nextval. */
@@ -59,7 +59,8 @@ final class OwnerSequences {
     this.sequences = sequences;
   }
 
-  static OwnerSequences read(Connection connection, List<MappedTable> tables) throws SQLException {
+  public static OwnerSequences read(Connection connection, List<MappedTable> tables)
+      throws SQLException {
     List<Sequence> sequences = new ArrayList<>();
     for (MappedTable table : tables) {
       for (CatalogEntry entry :
@@ -92,7 +93,7 @@ final class OwnerSequences {
   }
 
   /** Returns the tables that have a sequence. */
-  List<MappedTable> listTables() {
+  public List<MappedTable> listTables() {
     return sequences.stream().map(Sequence::table).distinct().toList();
   }
 
@@ -100,7 +101,7 @@ final class OwnerSequences {
    * Returns the statements that advance the sequences of one of {@link #listTables} past the rows
    * {@code t} of a FROM clause. A rollback does not undo them.
    */
-  Sql formatAdvance(MappedTable table, Sql rows) {
+  public Sql formatAdvance(MappedTable table, Sql rows) {
     return Sql.join(
         "; ",
         sequences.stream()

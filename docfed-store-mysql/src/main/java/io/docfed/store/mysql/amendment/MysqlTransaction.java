@@ -42,6 +42,7 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
   private final List<WrittenTable> tables;
   private final DocumentId id;
   private final XaId xaId;
+  private final List<DocumentChange> moveRemovals = new ArrayList<>();
   private @Nullable MysqlConnection connection;
   private RowSelection lockedRows;
 
@@ -140,7 +141,26 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
   }
 
   @Override
+  public void addMovedRows(DocumentChange removal) {
+    moveRemovals.add(removal);
+  }
+
+  private void checkMoveRemovals() {
+    for (DocumentChange removal : moveRemovals) {
+      for (UnmappedData data : listAffectedData(removal)) {
+        if (data.columnDefault() == null) {
+          throw writer.createRefusal(
+              "the move would destroy data that was added after its check: "
+                  + data.describeLocation());
+        }
+      }
+    }
+    moveRemovals.clear();
+  }
+
+  @Override
   public void writeRowsWithEffects(List<RowChange> changes) {
+    checkMoveRemovals();
     call(
         session -> {
           for (List<String> part :

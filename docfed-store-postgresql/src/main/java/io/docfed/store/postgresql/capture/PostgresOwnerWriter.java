@@ -2,6 +2,7 @@ package io.docfed.store.postgresql.capture;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
@@ -12,6 +13,7 @@ import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.source.capture.WriterPool;
 import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.OwnerSequences;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
@@ -20,7 +22,6 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The connections and the prepared transactions of one source's amendments. */
@@ -31,14 +32,17 @@ final class PostgresOwnerWriter implements OwnerWriter {
   /** A lock timeout, a deadlock, and the limit of max_prepared_transactions. */
   private static final Set<String> BUSY_STATES = Set.of("55P03", "40P01", "53200");
 
+  /** Counts the rows written to the given tables, and to those of other live sources. */
   private static final String WRITE_COUNT_QUERY =
-      "SELECT sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id))::bigint FROM unnest({}) id";
+      """
+      WITH RECURSIVE mapped(id) AS (SELECT unnest({})
+        UNION SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE starts_with(pubname, 'docfed_')
+        UNION SELECT inhrelid FROM pg_inherits JOIN mapped ON inhparent = id)
+      SELECT sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id))::bigint
+      FROM mapped""";
 
-  /**
-   * The mapped tables, and a query for the rows that the session has written to them and their
-   * partitions.
-   */
-  record Binding(List<MappedTable> tables, Sql writeCountQuery) {}
+  /** The mapped tables, and a query for the rows that the session has written to mapped tables. */
+  record Binding(List<MappedTable> tables, Sql writeCountQuery, OwnerSequences sequences) {}
 
   private final MappedDatabase database;
   private final String namePrefix;
@@ -105,15 +109,13 @@ final class PostgresOwnerWriter implements OwnerWriter {
     Binding known = binding;
     if (known == null) {
       List<MappedTable> tables = database.bindTables(connection);
-      Set<String> tableIds = new TreeSet<>();
-      for (MappedTable table : tables) {
-        tableIds.addAll(
-            Sql.of("SELECT id::oid FROM {}", table.getCatalog().selectDescendants())
-                .queryStrings(connection));
-      }
+      Sql tableIds =
+          Sql.of(
+              "{}::oid[]",
+              Sql.bindArray(Lists.transform(tables, MappedTable::getSqlName), "regclass"));
       known =
           new Binding(
-              tables, Sql.of(WRITE_COUNT_QUERY, Sql.bindArray(List.copyOf(tableIds), "oid")));
+              tables, Sql.of(WRITE_COUNT_QUERY, tableIds), OwnerSequences.read(connection, tables));
       binding = known;
     }
     return known;

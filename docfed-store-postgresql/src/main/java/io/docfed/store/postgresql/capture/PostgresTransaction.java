@@ -1,8 +1,5 @@
 package io.docfed.store.postgresql.capture;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
@@ -17,37 +14,31 @@ import io.docfed.model.value.Row;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.OwnerSequences;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An amendment's transaction. The catalog cannot tell what a trigger does, so it compares the
- * session's counters of written rows with the rows that it has written itself.
- */
+/** An amendment's transaction. {@link WriteObserver} finds what its triggers write. */
 final class PostgresTransaction implements OwnerWriter.Transaction {
-  private static final int STATEMENTS_PER_ROUND_TRIP = 256;
-  private static final Sql CHECK_CONSTRAINTS = Sql.of("SET CONSTRAINTS ALL IMMEDIATE");
-
-  /** Where a version of a row is stored. */
-  private record TupleId(String tableId, String position) {}
-
   private final PostgresOwnerWriter writer;
   private final MappedDatabase database;
   private final PostgresOwnerWriter.Binding binding;
   private final DocumentId id;
   private final List<RowStatements> tables;
+  private final List<DocumentChange> moveRemovals = new ArrayList<>();
+  private final Set<Integer> writtenFragmentIndexes = new HashSet<>();
   private @Nullable Connection connection;
   private boolean hasEnded;
 
@@ -109,89 +100,69 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
   }
 
   @Override
+  public void addMovedRows(DocumentChange removal) {
+    moveRemovals.add(removal);
+  }
+
+  @Override
   public boolean tryWriteRows(List<RowChange> changes) {
-    List<Sql> statements =
-        new ArrayList<>(List.of(Sql.of("SAVEPOINT amendment"), binding.writeCountQuery()));
-    statements.addAll(listWrites(changes));
-    statements.addAll(List.of(CHECK_CONSTRAINTS, binding.writeCountQuery()));
-    List<Long> results = call(session -> executeAll(session, statements));
-    List<Long> rowCounts = results.subList(2, results.size() - 2);
-    if (results.getLast() - results.get(1) == rowCounts.size()
-        && rowCounts.stream().allMatch(count -> count == 1)) {
-      return true;
-    }
-    call(session -> executeAll(session, List.of(Sql.of("ROLLBACK TO amendment"))));
-    return false;
+    return call(
+        session -> {
+          WriteObserver observer = new WriteObserver(session, binding.writeCountQuery(), tables);
+          writeRows(session, changes, observer::writeInBatches);
+          return observer.keepUnlessOtherRowsChanged();
+        });
   }
 
-  /**
-   * Returns, for each statement, the number of changed rows, or the number that it has selected.
-   */
-  private static List<Long> executeAll(Connection session, List<Sql> statements)
-      throws SQLException {
-    List<Long> results = new ArrayList<>();
-    for (List<Sql> part : Lists.partition(statements, STATEMENTS_PER_ROUND_TRIP)) {
-      try (PreparedStatement statement = Sql.join("; ", part).prepare(session)) {
-        boolean hasRows = statement.execute();
-        for (int remaining = part.size(); remaining > 0; remaining--) {
-          results.add(
-              hasRows
-                  ? Sql.readRows(statement.getResultSet(), row -> row.getLong(1)).getFirst()
-                  : statement.getLargeUpdateCount());
-          hasRows = statement.getMoreResults();
-        }
-      }
-    }
-    return results;
-  }
-
-  /**
-   * After each statement, every counted write must show as a new or missing tuple of the document.
-   */
   @Override
   public void writeRowsWithEffects(List<RowChange> changes) {
-    List<Sql> writes = listWrites(changes);
     call(
         session -> {
-          Map<String, TupleId> before = readTupleIds(session);
-          for (Sql statement : Iterables.concat(writes, List.of(CHECK_CONSTRAINTS))) {
-            List<Long> results =
-                executeAll(
-                    session,
-                    List.of(binding.writeCountQuery(), statement, binding.writeCountQuery()));
-            Map<String, TupleId> after = readTupleIds(session);
-            if (!statement.equals(CHECK_CONSTRAINTS) && results.get(1) != 1) {
-              throw createRefusal("a trigger or a rule of its database skips a write");
-            }
-            if (results.getLast() - results.getFirst() != countWrites(before, after)) {
-              throw createRefusal(
-                  "a trigger or a cascade of its database writes mapped rows of other documents, or one row twice");
-            }
-            before = after;
-          }
+          WriteObserver observer = new WriteObserver(session, binding.writeCountQuery(), tables);
+          writeRows(
+              session,
+              changes,
+              (writes, isLast) -> observer.writeOneByOne(writes, isLast, this::createRefusal));
           return true;
         });
   }
 
-  private Map<String, TupleId> readTupleIds(Connection session) throws SQLException {
-    Map<String, TupleId> tupleIds = new HashMap<>();
-    Sql.join(" UNION ALL ", Lists.transform(tables, RowStatements::selectTupleIds))
-        .queryRows(
-            session,
-            row -> Map.entry(row.getString(1), new TupleId(row.getString(2), row.getString(3))))
-        .forEach(entry -> tupleIds.put(entry.getKey(), entry.getValue()));
-    return tupleIds;
+  private interface StatementRunner {
+    void runStatements(List<Sql> writes, boolean isLast) throws SQLException;
   }
 
-  /** A row that changes its partition is deleted and inserted. */
-  private static long countWrites(Map<String, TupleId> before, Map<String, TupleId> after) {
-    MapDifference<String, TupleId> difference = Maps.difference(before, after);
-    return difference.entriesOnlyOnLeft().size()
-        + (long) difference.entriesOnlyOnRight().size()
-        + difference.entriesDiffering().values().stream()
-            .mapToLong(
-                pair -> pair.leftValue().tableId().equals(pair.rightValue().tableId()) ? 1 : 2)
-            .sum();
+  /**
+   * Deletes the rows that move to another source first, so that their effects can be told apart.
+   */
+  private void writeRows(Connection session, List<RowChange> changes, StatementRunner runner)
+      throws SQLException {
+    changes.stream()
+        .filter(change -> change.after() != null)
+        .forEach(change -> writtenFragmentIndexes.add(change.fragmentIndex()));
+    DocumentChange remaining =
+        database
+            .createMoveGuard(moveRemovals)
+            .deleteMovedRows(
+                session,
+                binding.tables(),
+                new DocumentChange(id, changes),
+                moved -> () -> runner.runStatements(listWrites(moved.rows()), false),
+                message ->
+                    () -> {
+                      throw createRefusal(message);
+                    });
+    runner.runStatements(listWrites(remaining.rows()), true);
+  }
+
+  /** A rollback does not undo this, so a preview omits it. */
+  private void advanceSequences(Connection session) throws SQLException {
+    OwnerSequences sequences = binding.sequences();
+    for (RowStatements table : tables) {
+      if (writtenFragmentIndexes.contains(table.getFragmentIndex())
+          && sequences.listTables().contains(table.table())) {
+        sequences.formatAdvance(table.table(), table.formatDocumentRows()).execute(session);
+      }
+    }
   }
 
   private DocfedException createRefusal(String reason) {
@@ -220,7 +191,12 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
 
   @Override
   public void commit() {
-    call(session -> executeAll(session, List.of(Sql.of("COMMIT"))));
+    call(
+        session -> {
+          advanceSequences(session);
+          Sql.of("COMMIT").execute(session);
+          return true;
+        });
     hasEnded = true;
   }
 
@@ -228,6 +204,7 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
   public void prepare(String name) {
     call(
         session -> {
+          advanceSequences(session);
           try (Statement statement = session.createStatement()) {
             statement.execute(
                 "SELECT pg_logical_emit_message(true, %s, %s); PREPARE TRANSACTION %s"

@@ -31,6 +31,10 @@ record RowStatements(MappedTable table, DocumentId id) {
         : Sql.and(matchDocument(), table.listKeyColumns().getLast().matchAny("t", itemKeys));
   }
 
+  private Sql matchView() {
+    return table.matchFilters("t", table.getMapping().view().selection());
+  }
+
   private List<Field> listFields() {
     return table.getMapping().fields().stream().map(FieldMapping::getField).toList();
   }
@@ -54,8 +58,7 @@ record RowStatements(MappedTable table, DocumentId id) {
             fields.isEmpty() ? "1" : table.selectFields("t", fields),
             table.getSqlName(),
             Sql.and(
-                selection.isWholeDocument() ? matchDocument() : matchKeys(itemKeys),
-                table.matchFilters("t", table.getMapping().view().selection())),
+                selection.isWholeDocument() ? matchDocument() : matchKeys(itemKeys), matchView()),
             table.listKeyColumns().getLast().getSqlName(),
             RowSelection.MAX_ROW_COUNT + 1,
             // Only the stronger mode makes an insert wait that refers to the row.
@@ -63,14 +66,19 @@ record RowStatements(MappedTable table, DocumentId id) {
         .queryRows(connection, row -> table.readRow(fields, row, 1));
   }
 
-  /** Returns a query for a name of each of the document's rows, and its partition and tuple. */
+  /** Returns a FROM clause for the document's rows {@code t}. */
+  Sql formatDocumentRows() {
+    return Sql.of("{} t WHERE {}", table.getSqlName(), matchDocument());
+  }
+
+  /** Returns a query for the name, partition and tuple of the document's rows within the view. */
   Sql selectTupleIds() {
     return Sql.of(
         "SELECT concat({}, '/', t.{}), t.tableoid::text, t.ctid::text FROM {} t WHERE {}",
         getFragmentIndex(),
         table.listKeyColumns().getLast().getSqlName(),
         table.getSqlName(),
-        matchDocument());
+        Sql.and(matchDocument(), matchView()));
   }
 
   /**
@@ -108,6 +116,11 @@ record RowStatements(MappedTable table, DocumentId id) {
                 .map(entry -> Sql.of("{} = {}", entry.getKey(), entry.getValue()))
                 .toList()),
         condition);
+  }
+
+  /** Tests a result of {@link #formatWrite}. */
+  static boolean isDelete(Sql write) {
+    return write.text().startsWith("DELETE");
   }
 
   private Sql formatInsert(Row row) {
