@@ -15,8 +15,7 @@ import picocli.CommandLine.Parameters;
 /** {@code docfed source release}. */
 @Command(
     name = "release",
-    description =
-        "Remove the replication slots, the publication and the ledger from a live source's database.")
+    description = "Remove all that docfed has added to a live source's database.")
 public final class ReleaseCommand implements Callable<Integer> {
   @Option(
       names = "--config",

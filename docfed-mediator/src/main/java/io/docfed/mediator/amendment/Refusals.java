@@ -2,6 +2,7 @@ package io.docfed.mediator.amendment;
 
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.CaptureConfig;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Fragment;
@@ -27,11 +28,14 @@ final class Refusals {
   }
 
   static DocfedException readOnly(Source source) {
-    String problem =
-        source.isLive()
-            ? " is live without amendments: true, so only its owner changes its data"
-            : " is read-only, and its data cannot be amended";
-    return createInvalid("source " + source + problem);
+    CaptureConfig capture = source.capture();
+    if (capture == null) {
+      return createInvalid("source " + source + " is read-only, and its data cannot be amended");
+    }
+    String reason =
+        capture.findAmendmentRefusal().map(", and "::concat).orElse(" without amendments: true");
+    return createInvalid(
+        "source %s is live%s, so only its owner changes its data".formatted(source, reason));
   }
 
   static String describeDocument(Schema schema, DocumentId id) {

@@ -1,6 +1,7 @@
 package io.docfed.model.catalog;
 
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * The settings of a live source.
@@ -14,4 +15,11 @@ public record CaptureConfig(
     StoreConfig database,
     Duration maxStaleness,
     boolean allowsAmendments,
-    Duration historyRetention) {}
+    Duration historyRetention) {
+  /** Returns why no amendment can write to this type of database, if none can. */
+  public Optional<String> findAmendmentRefusal() {
+    return database.type().equals("mongodb")
+        ? Optional.of("MongoDB offers its clients no prepared transactions")
+        : Optional.empty();
+  }
+}

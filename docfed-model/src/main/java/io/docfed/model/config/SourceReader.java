@@ -169,12 +169,20 @@ final class SourceReader {
           "mode: live keeps a copy of the rows, which allow_copies: false forbids;"
               + " use mode: read_only");
     }
-    return new CaptureConfig(
-        new StoreConfig(
-            store.type(), List.of(), List.of(), store.computedFields(), store.options()),
-        find("max_staleness").map(ConfigNode::asDuration).orElse(DEFAULT_MAX_STALENESS),
-        find("amendments").map(ConfigNode::asBoolean).orElse(false),
-        find("history_retention").map(ConfigNode::asDuration).orElse(DEFAULT_HISTORY_RETENTION));
+    CaptureConfig capture =
+        new CaptureConfig(
+            new StoreConfig(
+                store.type(), List.of(), List.of(), store.computedFields(), store.options()),
+            find("max_staleness").map(ConfigNode::asDuration).orElse(DEFAULT_MAX_STALENESS),
+            find("amendments").map(ConfigNode::asBoolean).orElse(false),
+            find("history_retention")
+                .map(ConfigNode::asDuration)
+                .orElse(DEFAULT_HISTORY_RETENTION));
+    Optional<String> refusal = capture.findAmendmentRefusal();
+    if (capture.allowsAmendments() && refusal.isPresent()) {
+      throw entry.createError("amendments: true is not possible, because " + refusal.get());
+    }
+    return capture;
   }
 
   private Optional<ConfigNode> find(String key) {

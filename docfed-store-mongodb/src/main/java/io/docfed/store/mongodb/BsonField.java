@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Converts one field between stored values and one BSON type. A number is read from any numeric
  * type.
  */
-record BsonField(FieldMapping mapping, Type type) {
+public record BsonField(FieldMapping mapping, Type type) {
   /**
    * Up to this stored value, a double's shortest decimal form is within half a unit of its exact
    * value.
@@ -52,7 +52,7 @@ record BsonField(FieldMapping mapping, Type type) {
   static final LocalDate END_DATE = LocalDate.of(10_000, 1, 1);
 
   /** The BSON types that a field can have. */
-  enum Type {
+  public enum Type {
     STRING,
     INT,
     LONG,
@@ -152,7 +152,7 @@ record BsonField(FieldMapping mapping, Type type) {
    * Returns the value at a dotted path, null if it is absent, or the value on the way that is not a
    * document.
    */
-  static BsonValue findValue(BsonDocument document, String path) {
+  public static BsonValue findValue(BsonDocument document, String path) {
     int dot = path.indexOf('.');
     BsonValue value = document.get(dot < 0 ? path : path.substring(0, dot), BsonNull.VALUE);
     return dot < 0 || value.isNull()
@@ -176,9 +176,13 @@ record BsonField(FieldMapping mapping, Type type) {
 
   /** Throws SOURCE_ERROR if the row's value is a time outside the years 1 to 9999. */
   void checkYear(Row row) {
+    checkStoredYear(row.get(getField()));
+  }
+
+  private void checkStoredYear(@Nullable Object storedValue) {
     DataType dataType = getField().type();
     if (isInstant()
-        && row.get(getField()) instanceof Long value
+        && storedValue instanceof Long value
         && (value < toStoredTime(FIRST_DATE) || value >= toStoredTime(END_DATE))) {
       throw mapping.createValueError(
           Objects.requireNonNull(dataType.toSqlValue(value)), "is outside the years 1 to 9999");
@@ -192,6 +196,15 @@ record BsonField(FieldMapping mapping, Type type) {
 
   @Nullable Object readExternalValue(BsonDocument document) {
     return toExternalValue(findValue(document, getPath()));
+  }
+
+  /** Throws SOURCE_ERROR for another BSON type, or a time outside the years 1 to 9999. */
+  public @Nullable Object toCheckedExternalValue(BsonValue value) {
+    Object external = toExternalValue(value);
+    if (external != null && isInstant()) {
+      checkStoredYear(mapping.toStoredValue(external));
+    }
+    return external;
   }
 
   private @Nullable Object toExternalValue(BsonValue value) {
@@ -220,7 +233,7 @@ record BsonField(FieldMapping mapping, Type type) {
   }
 
   /** Returns the BSON value that reads back as the stored value, or null if there is none. */
-  @Nullable BsonValue findBsonValue(Object storedValue) {
+  public @Nullable BsonValue findBsonValue(Object storedValue) {
     Object external = mapping.findExternalValue(storedValue);
     return external == null
             || (mapping.getDateFormat() != null

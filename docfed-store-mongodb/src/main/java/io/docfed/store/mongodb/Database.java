@@ -55,7 +55,7 @@ import org.slf4j.LoggerFactory;
  * A source's connection pool. Reads see the primary's latest state, since its majority snapshot may
  * lag after an election, and a write is journaled on a majority before it returns.
  */
-final class Database implements AutoCloseable {
+public final class Database implements AutoCloseable {
   /** Compares strings by their UTF-8 bytes, whatever a collection's default collation is. */
   static final Collation BINARY_COLLATION = Collation.builder().locale("simple").build();
 
@@ -111,7 +111,7 @@ final class Database implements AutoCloseable {
   private final MongoClient client;
   private final MongoDatabase database;
 
-  Database(Source source) {
+  public Database(Source source) {
     this.source = source;
     StoreOptions options = StoreOptions.of(source);
     Optional<String> password = options.findSecret("password");
@@ -146,7 +146,7 @@ final class Database implements AutoCloseable {
     database = client.getDatabase(name);
   }
 
-  Source getSource() {
+  public Source getSource() {
     return source;
   }
 
@@ -154,25 +154,25 @@ final class Database implements AutoCloseable {
     return gate;
   }
 
-  MongoClient getClient() {
+  public MongoClient getClient() {
     return client;
   }
 
-  MongoDatabase getDatabase() {
+  public MongoDatabase getDatabase() {
     return database;
   }
 
-  MongoCollection<BsonDocument> getCollection(String name) {
+  public MongoCollection<BsonDocument> getCollection(String name) {
     return database.getCollection(name, BsonDocument.class);
   }
 
   /** Returns the collection for operations whose time grows with its size. */
-  MongoCollection<BsonDocument> getCollectionWithoutTimeout(String name) {
+  public MongoCollection<BsonDocument> getCollectionWithoutTimeout(String name) {
     return getCollection(name).withTimeout(0, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the collection's entry in listCollections, or null if it does not exist. */
-  @Nullable BsonDocument findCollectionInfo(String name) {
+  public @Nullable BsonDocument findCollectionInfo(String name) {
     return database.listCollections(BsonDocument.class).filter(Filters.eq("name", name)).first();
   }
 
@@ -253,7 +253,7 @@ final class Database implements AutoCloseable {
    * Runs the action as {@link OperationGate#callInterruptibly} does, and translates its failures.
    */
   @CanIgnoreReturnValue
-  <T> T call(Supplier<T> action) {
+  public <T> T call(Supplier<T> action) {
     try {
       return gate.callInterruptibly(action);
     } catch (MongoException e) {
@@ -261,7 +261,7 @@ final class Database implements AutoCloseable {
     }
   }
 
-  void run(Runnable action) {
+  public void run(Runnable action) {
     call(
         () -> {
           action.run();
@@ -287,7 +287,7 @@ final class Database implements AutoCloseable {
   }
 
   /** A server with authentication omits the times from its replies just after its start. */
-  BsonTimestamp requireClusterTime(@Nullable BsonTimestamp time) {
+  public BsonTimestamp requireClusterTime(@Nullable BsonTimestamp time) {
     if (time == null) {
       throw createUnreachableException("its MongoDB server reports no cluster time yet");
     }
@@ -295,16 +295,16 @@ final class Database implements AutoCloseable {
   }
 
   /** Returns the time of the primary's latest oplog entry. */
-  BsonTimestamp readOperationTime() {
+  public BsonTimestamp readOperationTime() {
     return requireClusterTime(
         describeServer().get("operationTime") instanceof BsonTimestamp time ? time : null);
   }
 
-  BsonDocument describeServer() {
+  public BsonDocument describeServer() {
     return database.runCommand(new BsonDocument("hello", new BsonInt32(1)), BsonDocument.class);
   }
 
-  RuntimeException translateFailure(RuntimeException failure) {
+  public RuntimeException translateFailure(RuntimeException failure) {
     if (!(failure instanceof MongoException cause)) {
       return failure;
     }
@@ -344,12 +344,17 @@ final class Database implements AutoCloseable {
         || TRANSIENT_CODES.contains(cause.getCode());
   }
 
-  DocfedException createUnreachableException(String reason) {
+  public DocfedException createUnreachableException(String reason) {
     return DocfedException.createSourceUnreachable(List.of(source.name()), reason);
   }
 
-  DocfedException createError(String problem) {
+  public DocfedException createError(String problem) {
     return new DocfedException(ErrorCode.SOURCE_ERROR, "source " + source + ": " + problem);
+  }
+
+  /** Ends the running operations of {@link #call} with SOURCE_UNREACHABLE. */
+  public void interruptOperations() {
+    gate.interruptAll();
   }
 
   @Override

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasViewCollation whether the collection is a MongoDB view with a collation, which no query
  *     can override
  */
-record MappedFragment(
+public record MappedFragment(
     FragmentMapping mapping,
     String collectionName,
     @Nullable String arrayPath,
@@ -51,13 +51,13 @@ record MappedFragment(
     List<BsonField> fields,
     boolean isImmutable,
     boolean hasViewCollation) {
-  static List<MappedFragment> readAll(Schema schema, Source source) {
+  public static List<MappedFragment> readAll(Schema schema, Source source) {
     StoreOptions options = StoreOptions.of(source);
     Optional<String> sharedCollection = options.findString("collection");
     if (sharedCollection.isPresent() && !source.readOnly()) {
       throw options.createError(
           "collection",
-          "needs read_only: a document's arrays could outgrow MongoDB's 16 MiB limit after an amendment has committed");
+          "needs read_only or mode: live: a document's arrays could outgrow MongoDB's 16 MiB limit after an amendment has committed");
     }
     List<String> names = Lists.transform(source.views(), view -> view.fragment().name());
     StoreOptions types = options.getMap("types").checkKeys(names);
@@ -131,7 +131,7 @@ record MappedFragment(
         && listSortFields().stream().anyMatch(field -> field.type() == BsonField.Type.STRING);
   }
 
-  Fragment getFragment() {
+  public Fragment getFragment() {
     return mapping.getFragment();
   }
 
@@ -148,13 +148,13 @@ record MappedFragment(
   }
 
   /** Returns the fields that identify a MongoDB document. */
-  List<BsonField> listSortFields() {
+  public List<BsonField> listSortFields() {
     return getFragment().isHeader() || arrayPath != null
         ? List.of(identity)
         : List.of(identity, fields.getFirst());
   }
 
-  List<String> listSortPaths() {
+  public List<String> listSortPaths() {
     return Lists.transform(listSortFields(), BsonField::getPath);
   }
 
@@ -167,7 +167,7 @@ record MappedFragment(
   }
 
   /** An array is read whole, because a projection would hide elements that are not documents. */
-  List<String> listReadPaths(List<BsonField> needed) {
+  public List<String> listReadPaths(List<BsonField> needed) {
     Stream<String> paths =
         arrayPath != null
             ? Stream.of(arrayPath)
@@ -177,7 +177,7 @@ record MappedFragment(
     return Stream.concat(Stream.of(identity.getPath()), paths).toList();
   }
 
-  static Bson projectPaths(List<String> paths) {
+  public static Bson projectPaths(List<String> paths) {
     List<String> included =
         paths.stream().map(path -> path.replaceFirst("\\..*", "")).distinct().toList();
     return included.contains("_id")

@@ -83,11 +83,15 @@ final class OperationGate implements ClusterListener {
     }
   }
 
+  void interruptAll() {
+    threads.forEach(Thread::interrupt);
+  }
+
   @Override
   public void clusterDescriptionChanged(ClusterDescriptionChangedEvent event) {
     if (event.getPreviousDescription().hasWritableServer()
         && !event.getNewDescription().hasWritableServer()) {
-      threads.forEach(Thread::interrupt);
+      interruptAll();
     }
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Refuses a mapped name that no document of its collection has. An absent property reads as NULL or
  * as no items, so a misspelled name would otherwise cause no error. Thread-safe.
  */
-final class PropertyCheck {
+public final class PropertyCheck {
   /** The properties that need no further query, as returned by {@link #qualifyPath}. */
   private final Set<String> confirmedPaths = ConcurrentHashMap.newKeySet();
 
@@ -52,7 +52,7 @@ final class PropertyCheck {
   }
 
   /** Throws SOURCE_ERROR if the collection has rows, and none has the property of a field. */
-  void checkFields(
+  public void checkFields(
       MongoCollection<BsonDocument> collection, MappedFragment fragment, List<BsonField> fields) {
     String arrayPath = fragment.arrayPath();
     if (arrayPath != null

@@ -1,5 +1,6 @@
 package io.docfed.store.mongodb;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.mongodb.MongoConnectionPoolClearedException;
 import com.mongodb.MongoSocketException;
@@ -93,6 +94,12 @@ final class MongoServer {
   static MongoServer startStandalone() throws IOException {
     assumeInstalled("mongod");
     return new MongoServer();
+  }
+
+  /** Starts a replica set of one member, with further arguments of mongod. */
+  static MongoServer startSingleMember(String... arguments) throws IOException {
+    assumeInstalled("mongod");
+    return new MongoServer(ObjectArrays.concat("--replSet=docfed", arguments));
   }
 
   /** Starts a replica set whose members never call an election. The first is the primary. */
@@ -210,6 +217,16 @@ final class MongoServer {
   void restart() throws IOException {
     launch();
     awaitPrimary();
+  }
+
+  /** Kills the server after a checkpoint, and runs a shell command in its data directory. */
+  void stopAndRun(String command) throws IOException {
+    client.getDatabase("admin").runCommand(BsonDocument.parse("{fsync: 1}"));
+    kill();
+    Process shell = new ProcessBuilder("sh", "-ec", command).directory(directory.toFile()).start();
+    if (shell.onExit().join().exitValue() != 0) {
+      throw new IOException(command + " has failed");
+    }
   }
 
   String getStoreUrl(String databaseName) {
