@@ -50,6 +50,7 @@ Earlier writers of a locked row precede the barrier, and later ones wait until a
 | Triggers that write other mapped rows | the session's row counters reveal them. The write is then repeated row by row with the document locked whole, and the changes join the amendment | Refusing all would exclude a trigger that maintains a header's total. Capturing them later would tear the database's transaction |
 | Triggers that write other documents | refused | Finding those rows needs a scan of the table. A row that one statement writes twice looks the same, and is refused too |
 | A refusal for an absent or existing document | a barrier at the live partitions, and one more try | Refusing from the mirror fails an officer who amends what the owner has just inserted |
+| A barrier at a source that the amendment does not write | passes without a commit if the batch has no row of the document, and the lease is under 2 s old | A commit for each made 15 creates a second cost 450 commits |
 | Size | 10,000 rows and 2 MB of live sources | Chunks would hold the owner's locks for their upload |
 
 ## Checks

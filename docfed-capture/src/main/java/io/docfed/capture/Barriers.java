@@ -8,6 +8,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.source.capture.ChangeStream;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,7 +30,6 @@ final class Barriers {
   private long lastNumber;
   private long requiredNumber;
   private long lastEmissionNanos;
-  private LeaderTime lastTime = LeaderTime.UNKNOWN;
 
   Barriers(CaptureEnvironment environment, ChangeStream stream, AttemptRegistry attempts) {
     this.attempts = attempts;
@@ -42,7 +42,7 @@ final class Barriers {
         || environment.clock().getAsLong() - lastEmissionNanos >= INTERVAL.toNanos()) {
       emitBarrier();
     } else if (attempts.needsBarrier()) {
-      emitBarrier(lastTime);
+      emitUntimedBarrier();
     }
   }
 
@@ -54,13 +54,12 @@ final class Barriers {
 
   private void emitBarrier() {
     lastEmissionNanos = environment.clock().getAsLong();
-    lastTime = readLeaderTime();
-    emitBarrier(lastTime);
+    timesByNumber.put(lastNumber + 1, readLeaderTime());
+    emitUntimedBarrier();
   }
 
-  private void emitBarrier(LeaderTime time) {
-    timesByNumber.put(++lastNumber, time);
-    attempts.beginBarrier(lastNumber);
+  private void emitUntimedBarrier() {
+    attempts.beginBarrier(++lastNumber);
     stream.emitBarrier(prefix + lastNumber);
   }
 
@@ -80,7 +79,10 @@ final class Barriers {
     return timesByNumber.containsKey(requiredNumber);
   }
 
-  /** Returns the time as of which the stream is complete, or null for another session's barrier. */
+  /**
+   * Returns the time as of which the stream is complete, or null for an untimed barrier or another
+   * session's.
+   */
   @Nullable LeaderTime receiveBarrier(String token) {
     Long number =
         token.startsWith(prefix) ? Longs.tryParse(token.substring(prefix.length())) : null;
@@ -88,8 +90,8 @@ final class Barriers {
       return null;
     }
     attempts.receiveBarrier(number);
-    LeaderTime time = timesByNumber.get(number);
+    Map.Entry<Long, LeaderTime> newest = timesByNumber.floorEntry(number);
     timesByNumber.headMap(number, true).clear();
-    return time;
+    return newest == null ? null : newest.getValue();
   }
 }

@@ -37,6 +37,7 @@ final class CaptureLease {
   private volatile Checkpoint checkpoint;
   private LeaderTime freshAsOf;
   private long lastRequestNanos;
+  private volatile long lastAcceptedNanos;
   private volatile boolean isLost;
 
   /** A request without a change whose outcome is unknown. It is repeated before the next one. */
@@ -149,6 +150,7 @@ final class CaptureLease {
     isLost = decision instanceof Decision.Aborted;
     checkDecision(decision);
     sequence++;
+    lastAcceptedNanos = lastRequestNanos;
     checkpoint = Checkpoint.decode(request.checkpoint());
     freshAsOf = request.freshAsOf();
   }
@@ -162,6 +164,11 @@ final class CaptureLease {
   private DocfedException createLostError() {
     return new DocfedException(
         ErrorCode.VERSION_CONFLICT, "the capture lease of " + environment.source() + " has ended");
+  }
+
+  /** Returns whether it is too early for another replica to have taken the lease. */
+  boolean isRecent() {
+    return environment.clock().getAsLong() - lastAcceptedNanos < 2 * RENEWAL_INTERVAL.toNanos();
   }
 
   boolean isLost() {

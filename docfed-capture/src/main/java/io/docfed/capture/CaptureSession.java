@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ final class CaptureSession implements AutoCloseable {
   private boolean isScanning;
   private boolean isInTransaction;
   private boolean isPostponed;
+  private boolean hasNewBarrier;
   private byte[] position;
 
   /** The time of the newest barrier in the batch. */
@@ -183,11 +185,31 @@ final class CaptureSession implements AutoCloseable {
         && !stream.scanNextRanges(
             batch.listScanConsumers(environment.limits().loadThreadCount()))) {
       isScanning = false;
+      LOG.info(
+          "Source {} has read {} MB of rows", environment.source(), batch.getByteCount() >> 20);
       barriers.requireBarrier();
     }
     receiveEvents();
+    if (hasNewBarrier && !isInTransaction) {
+      serveWaiters();
+    }
     if (isCommittable() && getNanosUntil(nextCommitNanos) <= 0) {
       commitBatch();
+    }
+  }
+
+  /** A create passes a barrier at every partition, and few of them have a change of its id. */
+  private void serveWaiters() {
+    hasNewBarrier = false;
+    List<CompletableFuture<Boolean>> unaffected =
+        attempts.listUnaffectedWaiters(batch::mayChangeDocument);
+    // After a failover, another holder may follow the new primary.
+    if (!unaffected.isEmpty() && lease.isRecent()) {
+      stream.verifyContinuity();
+      unaffected.forEach(waiter -> waiter.complete(true));
+    }
+    if (attempts.isCommitAwaited() && !isPostponed) {
+      nextCommitNanos = environment.clock().getAsLong();
     }
   }
 
@@ -200,7 +222,7 @@ final class CaptureSession implements AutoCloseable {
         && !isInTransaction
         && !barriers.isAwaitingRequiredBarrier()
         && !attempts.holdsBatch()
-        && (freshAsOf != null || !batch.isEmpty());
+        && (freshAsOf != null || !batch.isEmpty() || attempts.isCommitAwaited());
   }
 
   private void receiveEvents() {
@@ -272,9 +294,7 @@ final class CaptureSession implements AutoCloseable {
           "its database has not committed its part of an amendment, as after a manual ROLLBACK PREPARED");
     }
     freshAsOf = time == null ? freshAsOf : time;
-    if (attempts.isCommitAwaited() && !isPostponed) {
-      nextCommitNanos = environment.clock().getAsLong();
-    }
+    hasNewBarrier = true;
   }
 
   private void commitBatch() {
@@ -295,6 +315,9 @@ final class CaptureSession implements AutoCloseable {
       rereadDocuments(incompleteIds);
       nextCommitNanos = environment.clock().getAsLong();
       return;
+    }
+    if (batch.isFullScan()) {
+      LOG.info("Source {} has committed the rows that it has read", environment.source());
     }
     isPositionLogged = true;
     attempts.recordCommit(state.condition());

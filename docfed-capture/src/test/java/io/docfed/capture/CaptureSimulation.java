@@ -104,6 +104,7 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
   private final Set<Source> sourcesWithNewerAmendments = new HashSet<>();
 
   private int divergenceCount;
+  private boolean hasPassedEarly;
   private boolean injectsFaults = true;
   private long nanos;
 
@@ -220,7 +221,7 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
    */
   int run() {
     try {
-      for (int step = 0; step < 400; step++) {
+      for (int step = 0; step < (hasAmendments ? 550 : 400); step++) {
         runRandomNode();
         injectFault();
       }
@@ -232,6 +233,9 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
         nodes.get(step % nodes.size()).amendments.expireAttempts();
       }
       databases.keySet().forEach(this::checkConverged);
+      assertThat(hasPassedEarly)
+          .as("a barrier has passed before a change of its document")
+          .isFalse();
       return mirrors.getBulkCaptureCount();
     } finally {
       nodes.forEach(Node::stopSession);
@@ -286,8 +290,29 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
         attempts.add(attempt);
       }
     }
+    if (random.nextInt(10) == 0) {
+      requestBarrier(FEDERATION.getSources().get(random.nextInt(databases.size())));
+    }
     if (random.nextInt(30) == 0) {
       nodes.get(random.nextInt(nodes.size())).amendments.expireAttempts();
+    }
+  }
+
+  /** A barrier must not pass before the log has the document's earlier changes. */
+  private void requestBarrier(Source source) {
+    OwnerAmendments node = drawNode(source);
+    DocumentId id = DocumentId.of(random.nextInt(8) * 128L);
+    SimulatedDatabase database = databases.get(source);
+    int transactionCount = database.countTransactions();
+    if (node.isStreaming()) {
+      var _ =
+          node.requestBarrier(id)
+              .thenRun(
+                  () -> {
+                    byte[] position = Checkpoint.decode(readState(source).checkpoint()).position();
+                    hasPassedEarly |=
+                        position.length > 0 && database.lacksChange(position, id, transactionCount);
+                  });
     }
   }
 

@@ -154,6 +154,26 @@ final class SimulatedDatabase implements OwnerDatabase {
     return transactionsById.get(ByteBuffer.wrap(position).getInt(8));
   }
 
+  int countTransactions() {
+    return transactionsById.size();
+  }
+
+  /**
+   * Returns whether one of the first transactionCount transactions follows the position, and
+   * changes the document.
+   */
+  boolean lacksChange(byte[] position, DocumentId id, int transactionCount) {
+    int lastId = ByteBuffer.wrap(position).getInt(8);
+    return changeLog.stream()
+        .filter(transactionId -> transactionId > lastId && transactionId < transactionCount)
+        .flatMap(transactionId -> transactionsById.get(transactionId).events().stream())
+        .anyMatch(
+            event ->
+                (event instanceof ChangeEvent.Upsert upsert && id.equals(upsert.key().id()))
+                    || (event instanceof ChangeEvent.Delete delete
+                        && id.equals(delete.key().id())));
+  }
+
   /** Returns whether the position's slot, if it exists, can still deliver what follows it. */
   boolean retainsChangesAfter(byte[] position) {
     return acknowledgedIndexesBySlot.getOrDefault(ByteBuffer.wrap(position).getInt(0), 0)

@@ -58,6 +58,13 @@ public final class AttemptRegistry {
   private static final class Waiter {
     final CompletableFuture<Boolean> result = new CompletableFuture<>();
     long barrierNumber = NEXT_BARRIER;
+
+    /** The only document whose changes it needs, or null if it needs the checkpoint. */
+    final @Nullable DocumentId id;
+
+    Waiter(@Nullable DocumentId id) {
+      this.id = id;
+    }
   }
 
   private final Map<String, Attempt> attemptsById = new LinkedHashMap<>();
@@ -84,13 +91,14 @@ public final class AttemptRegistry {
   }
 
   /**
-   * Returns a future that completes once the log has passed a barrier that is emitted from now on.
+   * Returns a future that completes once the log has passed a barrier that is emitted from now on,
+   * or, with an id, once it has that document's changes before the barrier.
    */
-  synchronized CompletableFuture<Boolean> requestBarrier() {
+  synchronized CompletableFuture<Boolean> requestBarrier(@Nullable DocumentId id) {
     if (closedError != null) {
       return CompletableFuture.failedFuture(closedError);
     }
-    Waiter waiter = new Waiter();
+    Waiter waiter = new Waiter(id);
     waiters.add(waiter);
     wakeUpSession.run();
     return waiter.result;
@@ -103,7 +111,7 @@ public final class AttemptRegistry {
   synchronized CompletableFuture<Boolean> addPrepared(
       String attemptId, RowSelection selection, long nanos) {
     attemptsById.put(attemptId, new Attempt(selection, nanos));
-    return requestBarrier();
+    return requestBarrier(null);
   }
 
   /**
@@ -239,7 +247,26 @@ public final class AttemptRegistry {
 
   /** Returns whether a caller waits only for the batch's commit. */
   public synchronized boolean isCommitAwaited() {
-    return waiters.stream().anyMatch(waiter -> waiter.barrierNumber <= receivedBarrierNumber);
+    return waiters.stream()
+        .anyMatch(
+            waiter -> waiter.barrierNumber <= receivedBarrierNumber && !waiter.result.isDone());
+  }
+
+  /**
+   * Returns the futures of the callers whose barrier has arrived, and whose document the batch does
+   * not change. The session may complete them without a commit.
+   */
+  public synchronized List<CompletableFuture<Boolean>> listUnaffectedWaiters(
+      Predicate<DocumentId> isInBatch) {
+    return waiters.stream()
+        .filter(
+            waiter ->
+                waiter.barrierNumber <= receivedBarrierNumber
+                    && !waiter.result.isDone()
+                    && waiter.id != null
+                    && !isInBatch.test(waiter.id))
+        .map(waiter -> waiter.result)
+        .toList();
   }
 
   /** Returns the attempts that the batch's checkpoint must list. */

@@ -130,7 +130,7 @@ public final class OwnerAmendments implements AutoCloseable {
   private byte[] runCall(OwnerCall<?> call) {
     ByteWriter output = new ByteWriter();
     switch (call) {
-      case OwnerCall.PassBarrier _ -> awaitBarrier(requireNonNull(registry).requestBarrier());
+      case OwnerCall.PassBarrier(DocumentId id) -> awaitBarrier(requestBarrier(id));
       case OwnerCall.LockRows lock -> {
         return OwnerCall.LockRows.encodeResult(lockRows(lock));
       }
@@ -145,6 +145,11 @@ public final class OwnerAmendments implements AutoCloseable {
           throw new IllegalArgumentException(call + " needs no session");
     }
     return output.toByteArray();
+  }
+
+  /** Returns a future that completes when {@link OwnerCall.PassBarrier} does. */
+  public CompletableFuture<Boolean> requestBarrier(DocumentId id) {
+    return requireNonNull(registry).requestBarrier(id);
   }
 
   public boolean isStreaming() {

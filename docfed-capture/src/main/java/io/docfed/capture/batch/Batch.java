@@ -71,6 +71,13 @@ public final class Batch implements AutoCloseable {
     return !replacesAnyFragment() && getByteCount() == 0;
   }
 
+  /** May be true for any id, if finding out would read the disk. */
+  public boolean mayChangeDocument(DocumentId id) {
+    return replacesAnyFragment()
+        || changedRows.mayContain(id)
+        || scannedParts.stream().anyMatch(part -> part.mayContain(id));
+  }
+
   public long getByteCount() {
     long byteCount = changedRows.getByteCount();
     for (SortedRows part : scannedParts) {

@@ -73,6 +73,11 @@ final class SortedRows implements AutoCloseable {
     }
   }
 
+  boolean mayContain(DocumentId id) {
+    RowKey next = newest.ceilingKey(RowKey.ofHeader(id));
+    return file != null || (next != null && id.equals(next.id()));
+  }
+
   void removeFragment(int fragmentIndex) {
     newest.keySet().removeIf(key -> key.fragmentIndex() == fragmentIndex);
     runs.forEach(run -> run.removedFragments().add(fragmentIndex));

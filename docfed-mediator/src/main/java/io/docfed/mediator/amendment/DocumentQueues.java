@@ -79,7 +79,7 @@ final class DocumentQueues {
     }
     PendingAmendment retry;
     try {
-      LiveAttempt.sendBarriers(context, liveRoots).awaitAll();
+      LiveAttempt.sendBarriers(context, refused.request.id(), liveRoots).awaitAll();
       retry =
           new PendingAmendment(
               refused.request,

@@ -189,7 +189,9 @@ final class LiveAttempt implements AutoCloseable {
     changesByMember.forEach(changes -> sources.addAll(changes.keySet()));
     SourceCalls<Boolean> barriers =
         sendBarriers(
-            context, barrierSources.stream().filter(source -> !sources.contains(source)).toList());
+            context,
+            id,
+            barrierSources.stream().filter(source -> !sources.contains(source)).toList());
     Map<Source, OwnerCall.StoredChanges> results =
         callSources(
             sources,
@@ -224,9 +226,11 @@ final class LiveAttempt implements AutoCloseable {
   }
 
   /**
-   * Each call ends once the log has every transaction that the source's owner has committed by now.
+   * Each call ends once the log has every change of the document that the source's owner has
+   * committed by now.
    */
-  static SourceCalls<Boolean> sendBarriers(CoordinatorContext context, List<Source> sources) {
+  static SourceCalls<Boolean> sendBarriers(
+      CoordinatorContext context, DocumentId id, List<Source> sources) {
     SourceCalls<Boolean> calls = new SourceCalls<>();
     sources.forEach(
         source ->
@@ -236,7 +240,7 @@ final class LiveAttempt implements AutoCloseable {
                     .writer()
                     .callOwnerDatabase(
                         source,
-                        new OwnerCall.PassBarrier(),
+                        new OwnerCall.PassBarrier(id),
                         Deadline.after(PageFetcher.CALL_TIMEOUT))));
     return calls;
   }

@@ -101,12 +101,15 @@ public final class Federation {
   /**
    * Returns whether the source may hold rows of an id that has no header. An external system has
    * its owner's, and any other source keeps the rows of a header that disappeared without a commit.
+   * A mirror that holds headers withholds the items without one.
    */
   public boolean mayHoldOrphanRows(Source source) {
     List<Source> roots = getRootGroup().sources();
-    return source.hasOwnerRows()
-        || (!roots.contains(source)
-            && (!removedSourceNames.isEmpty() || roots.stream().anyMatch(Source::hasOwnerRows)));
+    return roots.contains(source)
+        ? source.hasOwnerRows() && !source.isLive()
+        : source.hasOwnerRows()
+            || !removedSourceNames.isEmpty()
+            || roots.stream().anyMatch(Source::hasOwnerRows);
   }
 
   public List<Source> listLiveSources() {

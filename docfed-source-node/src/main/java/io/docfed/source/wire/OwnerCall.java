@@ -6,6 +6,7 @@ import io.docfed.model.change.RowKey;
 import io.docfed.model.change.RowSelection;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
@@ -37,11 +38,15 @@ public sealed interface OwnerCall<R> {
     }
   }
 
-  /** Returns once the log has every transaction that the owner had committed before the call. */
-  record PassBarrier() implements WithoutResult {
+  /**
+   * Returns once the log has every change of the document that its owner had committed before the
+   * call.
+   */
+  record PassBarrier(DocumentId id) implements WithoutResult {
     @Override
     public void write(ByteWriter output) {
       output.writeByte(0);
+      id.write(output);
     }
   }
 
@@ -221,7 +226,7 @@ public sealed interface OwnerCall<R> {
   static OwnerCall<?> read(ByteReader input) {
     int tag = input.readByte();
     return switch (tag) {
-      case 0 -> new PassBarrier();
+      case 0 -> new PassBarrier(DocumentId.read(input));
       case 1 -> new LockRows(input.readString(), RowSelection.read(input));
       case 2 ->
           new Prepare(

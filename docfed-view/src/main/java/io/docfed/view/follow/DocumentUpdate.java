@@ -32,6 +32,8 @@ final class DocumentUpdate {
   /** What the commit says about the document beside its row changes. */
   enum Kind {
     CREATION,
+    /** A creation whose id no source had a row of. */
+    COMPLETE_CREATION,
     CHANGE,
     /** The changes are so large that reading them would delay later commits. */
     LARGE_CHANGE,
@@ -171,7 +173,11 @@ final class DocumentUpdate {
   }
 
   boolean isCreation() {
-    return kind == Kind.CREATION;
+    return kind == Kind.CREATION || isCompleteCreation();
+  }
+
+  boolean isCompleteCreation() {
+    return kind == Kind.COMPLETE_CREATION;
   }
 
   /**

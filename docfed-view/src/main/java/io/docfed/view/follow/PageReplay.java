@@ -11,6 +11,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.view.build.BuildSettings;
+import io.docfed.view.build.ViewEnvironment;
 import io.docfed.view.storage.IdRanges;
 import io.docfed.view.storage.Slice;
 import java.util.ArrayList;
@@ -26,10 +27,12 @@ final class PageReplay {
   private final BuildSettings settings;
   private final DocumentUpdates documentUpdates;
   private final BulkCommitReader bulkCommits;
+  private final OrphanProbe orphanProbe;
 
-  PageReplay(Federation federation, CommitLog log, BuildSettings settings) {
-    this.federation = federation;
-    this.log = log;
+  PageReplay(ViewEnvironment environment, BuildSettings settings) {
+    federation = environment.federation();
+    log = environment.log();
+    orphanProbe = new OrphanProbe(environment);
     this.settings = settings;
     documentUpdates = new DocumentUpdates(federation);
     bulkCommits = new BulkCommitReader(log, documentUpdates, settings);
@@ -54,8 +57,10 @@ final class PageReplay {
                         && IdRanges.contains(range, writer.getSlice().getRange()))
             .toList();
     Map<SliceWriter, List<SliceUpdate>> updates = new HashMap<>();
+    Map<DocumentId, Long> completeCreations =
+        receivers.isEmpty() ? Map.of() : orphanProbe.findCompleteCreations(page, after.number());
     for (Commit commit : page.commits()) {
-      readUpdates(receivers, commit, deadline)
+      readUpdates(receivers, commit, completeCreations, deadline)
           .forEach(
               (writer, update) ->
                   updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(update));
@@ -70,7 +75,10 @@ final class PageReplay {
   }
 
   private Map<SliceWriter, SliceUpdate> readUpdates(
-      List<SliceWriter> writers, Commit commit, Deadline deadline) {
+      List<SliceWriter> writers,
+      Commit commit,
+      Map<DocumentId, Long> completeCreations,
+      Deadline deadline) {
     return switch (commit) {
       // A slice outside the bounds may have staged that it gets no document.
       case Commit.Import imported ->
@@ -82,22 +90,25 @@ final class PageReplay {
             .forEach(writer -> BulkCommitReader.dropRange(writer, baseline.idBounds(), commit));
         yield Map.of();
       }
-      case Commit.DocumentChanges _ -> readAmendments(writers, commit);
+      case Commit.DocumentChanges _ -> readAmendments(writers, commit, completeCreations);
       case Commit.Fence _, Commit.DefinitionChange _ -> Map.of();
     };
   }
 
-  private Map<SliceWriter, SliceUpdate> readAmendments(List<SliceWriter> writers, Commit commit) {
+  private Map<SliceWriter, SliceUpdate> readAmendments(
+      List<SliceWriter> writers, Commit commit, Map<DocumentId, Long> completeCreations) {
     Map<SliceWriter, List<DocumentUpdate>> updates = new HashMap<>();
     for (Commit.Amendment amendment : commit.amendments()) {
       DocumentId id = amendment.documentId();
+      DocumentUpdate.Kind kind =
+          completeCreations.getOrDefault(id, 0L) == commit.getNumber()
+              ? DocumentUpdate.Kind.COMPLETE_CREATION
+              : DocumentUpdate.Kind.of(amendment);
       List<DocumentUpdate> collected = new ArrayList<>();
       for (SliceWriter writer : writers) {
         Slice slice = writer.getSlice();
         if (slice.getRange().contains(id) && lacksCommit(slice, commit)) {
-          collected.add(
-              documentUpdates.createUpdate(
-                  slice.getView(), id, commit, DocumentUpdate.Kind.of(amendment)));
+          collected.add(documentUpdates.createUpdate(slice.getView(), id, commit, kind));
           updates.computeIfAbsent(writer, _ -> new ArrayList<>()).add(collected.getLast());
         }
       }

@@ -154,6 +154,7 @@ final class SliceWriter {
         continue;
       }
       Row header = batchHeaders.containsKey(id) ? batchHeaders.get(id) : readHeader(id);
+      boolean listsAllRows = creationListsAllRows || update.isCompleteCreation();
       if (update.needsFetch() || update.isOutsideView()) {
         if (update.needsFetch()) {
           gaps.add(openGap(id, number));
@@ -161,10 +162,9 @@ final class SliceWriter {
         if (header != null) {
           deletedIds.add(id);
         }
-      } else if (header != null
-          || (update.isCreation() && creationListsAllRows && update.mayEnterView())) {
+      } else if (header != null || (update.isCreation() && listsAllRows && update.mayEnterView())) {
         changes.add(computeChange(update, header, number));
-      } else if (update.mayEnterView() || (update.isCreation() && !creationListsAllRows)) {
+      } else if (update.mayEnterView() || (update.isCreation() && !listsAllRows)) {
         gaps.add(openGap(id, number));
       }
     }

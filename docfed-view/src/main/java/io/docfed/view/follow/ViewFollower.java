@@ -7,9 +7,9 @@ import io.docfed.commitlog.CommitsExpiredException;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.model.Deadline;
-import io.docfed.model.catalog.Federation;
 import io.docfed.model.id.IdRange;
 import io.docfed.view.build.BuildSettings;
+import io.docfed.view.build.ViewEnvironment;
 import io.docfed.view.storage.Slice;
 import java.time.Duration;
 import java.util.Comparator;
@@ -48,12 +48,11 @@ public final class ViewFollower {
   /** The end of the last page that {@link #headerWrites} has received. */
   private @Nullable LogPosition trackedPosition;
 
-  public ViewFollower(
-      Federation federation, CommitLog log, BuildSettings settings, Deadline lifetime) {
-    this.log = log;
+  public ViewFollower(ViewEnvironment environment, BuildSettings settings, Deadline lifetime) {
+    log = environment.log();
     this.lifetime = lifetime;
-    headerWrites = new HeaderWriteTracker(federation);
-    replay = new PageReplay(federation, log, settings);
+    headerWrites = new HeaderWriteTracker(environment.federation());
+    replay = new PageReplay(environment, settings);
   }
 
   public HeaderWriteTracker getHeaderWrites() {

@@ -144,7 +144,7 @@ public final class ViewHost implements ViewReader, AutoCloseable {
 
     Federation federation = environment.federation();
     fingerprints = new ViewFingerprints(federation, environment.log());
-    follower = new ViewFollower(federation, environment.log(), settings, lifetime);
+    follower = new ViewFollower(environment, settings, lifetime);
     gapFiller = new GapFiller(environment, follower, settings.maxRowCount(), lifetime);
     importStager = new ImportStager(views, settings);
     handover = new Handover(assignment.otherShardNodes());

@@ -6,6 +6,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.view.ViewRead;
@@ -121,6 +122,26 @@ class ViewMaintenanceTest extends ViewFixture {
     sources.amendDocument(id, order);
 
     waitUntilComplete(host);
+  }
+
+  @Test
+  void createdDocumentWithoutEarlierRowsNeedsNoFetch() throws IOException {
+    startSources(Orders.CONFIG + "removed_sources: [former]");
+    importOrders(LongStream.range(0, 3));
+    ViewHost host = startHost();
+    waitUntilComplete(host);
+    sources.isRefused = subquery -> subquery instanceof Subquery.Fetch;
+    AtomicInteger lastId = new AtomicInteger(10);
+
+    // A probe that times out opens a gap.
+    waitUntil(
+        () -> {
+          DocumentId id = DocumentId.of(lastId.incrementAndGet());
+          long number =
+              sources.amendDocument(id, Orders.createOrder(id, "N", Orders.createItems(2, "SALE")));
+          Coverage coverage = checkRead(host, "all", number);
+          return coverage.uncoveredRanges().isEmpty() && !coverage.uncoveredIds().contains(id);
+        });
   }
 
   @Test
