@@ -3,6 +3,7 @@ package io.docfed.store.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
@@ -40,6 +41,9 @@ class AmendmentTest {
 
   private void openSource(String statements, String schemaYaml, String options) throws Exception {
     source = new TestSource(TestServer.getShared(product), statements, schemaYaml, "");
+    if (schemaYaml.equals(TestSource.ORDER_SCHEMA)) {
+ source.limitItems(100);
+}
     source.configure(
         "amendments: true,", PrerequisitesTest.createAccount(source) + "', " + options);
     PrerequisitesTest.applyPrintedStatements(source);
@@ -158,6 +162,29 @@ class AmendmentTest {
     source.execute("UPDATE orders SET amount = 10, clerk = 'far' WHERE id = 1");
     assertRefusal(() -> prepareUpdate("c"), ErrorCode.INVALID_REQUEST, "other documents");
     source.assertMirrorEqualsOrders();
+  }
+
+  @Test
+  void refusesACascadeOrATriggerThatLeavesTheView() throws Exception {
+    openOrders(
+        """
+        ALTER TABLE items ADD FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE; INSERT INTO items VALUES (1, 100, 0);
+        CREATE TRIGGER t AFTER UPDATE ON orders FOR EACH ROW UPDATE items SET quantity = 1 WHERE id = 1 AND number = 100""");
+    for (List<RowChange> changes : List.of(UPDATE, List.of(new RowChange(0, UPDATE.getFirst().before(), null)))) {
+      try (OwnerWriter.Transaction transaction = writer.beginNamedTransaction(ID, "a")) {
+        assertThat(transaction.lockRows(RowSelection.ofDocument(ID))).hasSize(3);
+        transaction.writeRowsWithEffects(changes);
+        assertRefusal(() -> prepare(transaction, "a"), ErrorCode.INVALID_REQUEST, "outside the source's view");
+      }
+    }
+  }
+
+  @Test
+  void listsTheUnmappedValuesThatATriggerWouldReplace() throws Exception {
+    openOrders("ALTER TABLE orders ADD kept int DEFAULT 1; CREATE TRIGGER t BEFORE UPDATE ON orders FOR EACH ROW SET NEW.clerk = 'other'");
+    try (OwnerWriter.Transaction transaction = writer.beginTransaction(ID)) {
+      assertThat(transaction.listAffectedData(new DocumentChange(ID, UPDATE))).containsExactly(new UnmappedData("orders", "clerk", UnmappedData.Action.UPDATE, 1));
+    }
   }
 
   @Test

@@ -49,6 +49,8 @@ final class TestSource implements AutoCloseable {
   private OwnerDatabase database;
   private ChangeStream stream;
   private byte[] position;
+  private String viewCondition = "";
+  private String otherSources = "";
 
   TestSource(TestServer server, String statements, String schemaYaml, String options) {
     this.server = server;
@@ -72,10 +74,16 @@ final class TestSource implements AutoCloseable {
             .collect(Collectors.joining());
     Federation federation =
         FederationLoader.parse(
-            "{document: orders, %s, sources: {%s: {view: 'SELECT *%s FROM orders', mode: live, %s store: {type: mysql, options: {%s}}}}}"
-                .formatted(schemaYaml, databaseName, collections, sourceOptions, storeOptions));
+            "{document: orders, %s, sources: {%s %s: {view: 'SELECT *%s FROM orders %s', mode: live, %s store: {type: mysql, options: {%s}}}}}"
+                .formatted(schemaYaml, otherSources, databaseName, collections, viewCondition, sourceOptions, storeOptions));
     schema = federation.getSchema();
-    database = CaptureProvider.forSource(schema, federation.getSources().getFirst());
+    database = CaptureProvider.forSource(schema, federation.findSource(databaseName));
+  }
+
+  /** Makes later configurations give the items from a number on to another source. */
+  void limitItems(int endNumber) {
+    viewCondition = "WHERE items.number < " + endNumber;
+    otherSources = "archive: {view: 'SELECT id, items FROM orders WHERE items.number >= %d'},".formatted(endNumber);
   }
 
   Schema getSchema() {

@@ -1,5 +1,10 @@
 package io.docfed.store.mysql.amendment;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
@@ -35,6 +40,9 @@ public final class AffectedDataFinder {
           + " WHERE lower(unique_constraint_schema) = lower(%s) AND lower(referenced_table_name) = lower(%s) AND delete_rule IN ('CASCADE', 'SET NULL')";
   private static final String COUNTER_QUERY =
       "SHOW SESSION STATUS WHERE Variable_name IN ('Handler_update', 'Handler_delete')";
+
+  /** The location is the names of the table and the column. */
+  private record UnmappedValue(List<String> location, String rowKey, String hash) {}
 
   private final MysqlConnection connection;
   private final List<WrittenTable> tables;
@@ -72,16 +80,17 @@ public final class AffectedDataFinder {
       }
     }
     if (!statements.isEmpty()) {
-      addTriggerEffects(statements);
+      addTriggerEffects(change, statements);
     }
     return affected;
   }
 
+  private static List<Column> listUnmappedColumns(MappedTable table) {
+    return table.definition().columns().stream().filter(column -> !table.columns().contains(column) && !column.isGenerated()).toList();
+  }
+
   private void addColumns(MappedTable table, String rows) throws IOException {
-    List<Column> columns =
-        table.definition().columns().stream()
-            .filter(column -> !table.columns().contains(column) && !column.isGenerated())
-            .toList();
+    List<Column> columns = listUnmappedColumns(table);
     if (columns.isEmpty()) {
       return;
     }
@@ -162,7 +171,8 @@ public final class AffectedDataFinder {
   }
 
   /** The counters do not tell the tables apart. An inserted row destroys nothing. */
-  private void addTriggerEffects(List<String> statements) throws IOException {
+  private void addTriggerEffects(DocumentChange change, List<String> statements) throws IOException {
+    Set<UnmappedValue> earlierValues = readUpdatedRows(change);
     long earlierCount = countChangedRows();
     connection.execute("SAVEPOINT dry_run");
     long ownCount = 0;
@@ -171,12 +181,30 @@ public final class AffectedDataFinder {
       ownCount += statement.startsWith("INSERT") ? 0 : matchedCount;
     }
     long rowCount = countChangedRows() - earlierCount - ownCount;
+    LinkedHashMultiset.create(Iterables.transform(Sets.difference(earlierValues, readUpdatedRows(change)), UnmappedValue::location))
+        .forEachEntry((location, count) -> affected.add(new UnmappedData(location.getFirst(), location.getLast(), Action.UPDATE, count)));
     connection.execute("ROLLBACK TO dry_run");
     if (rowCount > 0) {
       affected.add(
           new UnmappedData(
               "the tables that triggers or cascades change", null, Action.UPDATE, rowCount));
     }
+  }
+
+  /** Returns the unmapped values other than NULL of the rows that the change updates. */
+  private Set<UnmappedValue> readUpdatedRows(DocumentChange change) throws IOException {
+    Set<UnmappedValue> values = new LinkedHashSet<>();
+    for (WrittenTable written : tables) {
+      MappedTable table = written.table();
+      List<RowChange> updates = change.rows().stream().filter(row -> row.fragmentIndex() == table.getFragmentIndex() && row.before() != null && row.after() != null).toList();
+      for (Column column : updates.isEmpty() ? List.<Column>of() : listUnmappedColumns(table)) {
+        connection.execute(
+            "SELECT hex(concat(%1$s)), sha2(%2$s, 256) FROM %3$s WHERE %2$s IS NOT NULL AND %4$s"
+                .formatted(table.listKeyColumns().getLast().getSqlName(), column.getSqlName(), table.definition().name(), written.matchRows(connection, change.id(), updates)),
+            row -> values.add(new UnmappedValue(List.of(table.definition().name().name(), column.name()), row.getText(0), row.getText(1))));
+      }
+    }
+    return values;
   }
 
   private long countChangedRows() throws IOException {

@@ -1,5 +1,7 @@
 package io.docfed.store.mysql.amendment;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
@@ -43,6 +45,13 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
   private final DocumentId id;
   private final XaId xaId;
   private final List<DocumentChange> moveRemovals = new ArrayList<>();
+
+  /** The rows that have been in the source's view before or after the writes. */
+  private final Set<RowKey> visibleKeys = new HashSet<>();
+
+  /** Other rows that a cascade from the header would delete. */
+  private final Set<RowKey> hiddenKeys = new HashSet<>();
+
   private @Nullable MysqlConnection connection;
   private RowSelection lockedRows;
 
@@ -105,13 +114,14 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
     callUntilLocked(
         session -> {
           for (WrittenTable table : tables) {
-            table.lockRows(session, selection, rows);
+            table.lockRows(session, selection, rows, hiddenKeys);
           }
           return true;
         });
     if (rows.size() > RowSelection.MAX_ROW_COUNT) {
       throw RowSelection.createLimitError();
     }
+    visibleKeys.addAll(rows.keySet());
     lockedRows = lockedRows.union(selection);
     return rows;
   }
@@ -244,6 +254,13 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
       if (!id.equals(key.id())) {
         throw writer.createRefusal(
             "a trigger or a cascade of its database writes mapped rows of other documents");
+      }
+      boolean isHidden =
+          change instanceof ChangeEvent.DeleteItems
+              ? hiddenKeys.stream().anyMatch(hidden -> hidden.fragmentIndex() == key.fragmentIndex())
+              : lockedRows.contains(key) && !visibleKeys.contains(key);
+      if (isHidden) {
+        throw writer.createRefusal("a trigger or a cascade of its database writes rows outside the source's view");
       }
       hasUnlockedRow |= !lockedRows.contains(key);
     }

@@ -1,5 +1,6 @@
 package io.docfed.store.mysql.amendment;
 
+import java.util.Set;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -68,8 +69,8 @@ public record WrittenTable(
     return document + " AND " + literals;
   }
 
-  /** Adds the selected rows of the source's view to rows, and locks them or fails at once. */
-  void lockRows(MysqlConnection connection, RowSelection selection, SortedMap<RowKey, Row> rows)
+  /** Adds the selected rows of the source's view to rows, and the others to hiddenKeys. Locks them, or fails at once. */
+  void lockRows(MysqlConnection connection, RowSelection selection, SortedMap<RowKey, Row> rows, Set<RowKey> hiddenKeys)
       throws IOException {
     List<Object> itemKeys = selection.listItemKeys(table.getFragmentIndex());
     if (!selection.isWholeDocument()
@@ -100,6 +101,8 @@ public record WrittenTable(
                     && selection.contains(key)
                     && row.mayMatch(table.mapping().view().selection())) {
                   rows.put(key, requireValid(row));
+                } else if (selection.isWholeDocument()) {
+                  hiddenKeys.add(key);
                 }
               });
     }
