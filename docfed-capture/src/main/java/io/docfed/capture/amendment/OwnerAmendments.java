@@ -164,7 +164,8 @@ public final class OwnerAmendments implements AutoCloseable {
     return new LockedDocument(
         environment,
         id,
-        getWriter().beginNamedTransaction(id, requireNonNull(resolver).formatName(attemptId)));
+        getWriter()
+            .beginNamedTransaction(id, requireNonNull(resolver).formatTransactionName(attemptId)));
   }
 
   /** Replaces the attempt's earlier locks, if it has any. */

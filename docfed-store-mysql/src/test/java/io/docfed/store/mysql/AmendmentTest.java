@@ -3,13 +3,13 @@ package io.docfed.store.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.docfed.model.change.UnmappedData;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.change.RowSelection;
+import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.ValueParser;
@@ -42,8 +42,8 @@ class AmendmentTest {
   private void openSource(String statements, String schemaYaml, String options) throws Exception {
     source = new TestSource(TestServer.getShared(product), statements, schemaYaml, "");
     if (schemaYaml.equals(TestSource.ORDER_SCHEMA)) {
- source.limitItems(100);
-}
+      source.limitItems(100);
+    }
     source.configure(
         "amendments: true,", PrerequisitesTest.createAccount(source) + "', " + options);
     PrerequisitesTest.applyPrintedStatements(source);
@@ -170,21 +170,58 @@ class AmendmentTest {
         """
         ALTER TABLE items ADD FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE; INSERT INTO items VALUES (1, 100, 0);
         CREATE TRIGGER t AFTER UPDATE ON orders FOR EACH ROW UPDATE items SET quantity = 1 WHERE id = 1 AND number = 100""");
-    for (List<RowChange> changes : List.of(UPDATE, List.of(new RowChange(0, UPDATE.getFirst().before(), null)))) {
+    for (List<RowChange> changes :
+        List.of(UPDATE, List.of(new RowChange(0, UPDATE.getFirst().before(), null)))) {
       try (OwnerWriter.Transaction transaction = writer.beginNamedTransaction(ID, "a")) {
         assertThat(transaction.lockRows(RowSelection.ofDocument(ID))).hasSize(3);
         transaction.writeRowsWithEffects(changes);
-        assertRefusal(() -> prepare(transaction, "a"), ErrorCode.INVALID_REQUEST, "outside the source's view");
+        assertRefusal(
+            () -> prepare(transaction, "a"),
+            ErrorCode.INVALID_REQUEST,
+            "outside the source's view");
       }
     }
   }
 
   @Test
   void listsTheUnmappedValuesThatATriggerWouldReplace() throws Exception {
-    openOrders("ALTER TABLE orders ADD kept int DEFAULT 1; CREATE TRIGGER t BEFORE UPDATE ON orders FOR EACH ROW SET NEW.clerk = 'other'");
+    openOrders(
+        "ALTER TABLE orders ADD kept int DEFAULT 1; CREATE TRIGGER t BEFORE UPDATE ON orders FOR EACH ROW SET NEW.clerk = 'other'");
     try (OwnerWriter.Transaction transaction = writer.beginTransaction(ID)) {
-      assertThat(transaction.listAffectedData(new DocumentChange(ID, UPDATE))).containsExactly(new UnmappedData("orders", "clerk", UnmappedData.Action.UPDATE, 1));
+      assertThat(transaction.listAffectedData(new DocumentChange(ID, UPDATE)))
+          .containsExactly(new UnmappedData("orders", "clerk", UnmappedData.Action.UPDATE, 1));
     }
+  }
+
+  @Test
+  void refusesAMoveThatReachesDataAddedSinceItsCheck() throws Exception {
+    openOrders(
+        """
+        CREATE TABLE stamps (number int); ALTER TABLE items ADD note text;
+        CREATE TRIGGER t AFTER DELETE ON items FOR EACH ROW DELETE FROM stamps WHERE number = OLD.number""");
+    source.execute("GRANT REFERENCES ON *.* TO " + source.databaseName);
+    writer.reset();
+    List<RowChange> removal = List.of(new RowChange(1, Row.of(1L, 5L), null));
+    for (String statement :
+        List.of(
+            "INSERT INTO stamps VALUES (1)",
+            "DELETE FROM stamps; UPDATE items SET note = 'late'")) {
+      try (OwnerWriter.Transaction transaction = writer.beginTransaction(ID)) {
+        transaction.addMovedRows(new DocumentChange(ID, removal));
+        source.execute(statement);
+        assertRefusal(
+            () -> transaction.writeRowsWithEffects(removal),
+            ErrorCode.INVALID_REQUEST,
+            "after its check");
+      }
+    }
+    source.execute("UPDATE items SET note = NULL");
+    try (OwnerWriter.Transaction transaction = writer.beginTransaction(ID)) {
+      transaction.addMovedRows(new DocumentChange(ID, removal));
+      transaction.writeRowsWithEffects(removal);
+      transaction.commit();
+    }
+    assertThat(source.readMirror()).doesNotContain("1|1|5").contains("1|2|6");
   }
 
   @Test

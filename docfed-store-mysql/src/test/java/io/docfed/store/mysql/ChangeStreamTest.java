@@ -62,6 +62,17 @@ class ChangeStreamTest {
   }
 
   @Test
+  void takesAnIdleServerForNoStalledOne() {
+    try (TestSource source = TestSource.loadOrders(server, "")) {
+      for (int count = 0; count < 10; count++) {
+        source.getStream().emitBarrier("pending");
+        assertThat(source.getStream().checkRetainedBytes()).isZero();
+        source.passBarrier();
+      }
+    }
+  }
+
+  @Test
   void readsCompressedEvents() {
     try (TestSource source = TestSource.loadOrders(server, "")) {
       String setting =

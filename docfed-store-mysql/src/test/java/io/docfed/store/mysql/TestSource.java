@@ -75,7 +75,14 @@ final class TestSource implements AutoCloseable {
     Federation federation =
         FederationLoader.parse(
             "{document: orders, %s, sources: {%s %s: {view: 'SELECT *%s FROM orders %s', mode: live, %s store: {type: mysql, options: {%s}}}}}"
-                .formatted(schemaYaml, otherSources, databaseName, collections, viewCondition, sourceOptions, storeOptions));
+                .formatted(
+                    schemaYaml,
+                    otherSources,
+                    databaseName,
+                    collections,
+                    viewCondition,
+                    sourceOptions,
+                    storeOptions));
     schema = federation.getSchema();
     database = CaptureProvider.forSource(schema, federation.findSource(databaseName));
   }
@@ -83,7 +90,9 @@ final class TestSource implements AutoCloseable {
   /** Makes later configurations give the items from a number on to another source. */
   void limitItems(int endNumber) {
     viewCondition = "WHERE items.number < " + endNumber;
-    otherSources = "archive: {view: 'SELECT id, items FROM orders WHERE items.number >= %d'},".formatted(endNumber);
+    otherSources =
+        "archive: {view: 'SELECT id, items FROM orders WHERE items.number >= %d'},"
+            .formatted(endNumber);
   }
 
   Schema getSchema() {

@@ -1,11 +1,9 @@
 package io.docfed.store.mysql.amendment;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.UnmappedData;
@@ -21,7 +19,9 @@ import io.docfed.store.mysql.protocol.ServerException;
 import io.docfed.store.mysql.protocol.SqlText;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -86,7 +86,9 @@ public final class AffectedDataFinder {
   }
 
   private static List<Column> listUnmappedColumns(MappedTable table) {
-    return table.definition().columns().stream().filter(column -> !table.columns().contains(column) && !column.isGenerated()).toList();
+    return table.definition().columns().stream()
+        .filter(column -> !table.columns().contains(column) && !column.isGenerated())
+        .toList();
   }
 
   private void addColumns(MappedTable table, String rows) throws IOException {
@@ -170,19 +172,19 @@ public final class AffectedDataFinder {
     }
   }
 
-  /** The counters do not tell the tables apart. An inserted row destroys nothing. */
-  private void addTriggerEffects(DocumentChange change, List<String> statements) throws IOException {
+  private void addTriggerEffects(DocumentChange change, List<String> statements)
+      throws IOException {
     Set<UnmappedValue> earlierValues = readUpdatedRows(change);
-    long earlierCount = countChangedRows();
     connection.execute("SAVEPOINT dry_run");
-    long ownCount = 0;
-    for (String statement : statements) {
-      long matchedCount = connection.execute(statement).getFirst();
-      ownCount += statement.startsWith("INSERT") ? 0 : matchedCount;
-    }
-    long rowCount = countChangedRows() - earlierCount - ownCount;
-    LinkedHashMultiset.create(Iterables.transform(Sets.difference(earlierValues, readUpdatedRows(change)), UnmappedValue::location))
-        .forEachEntry((location, count) -> affected.add(new UnmappedData(location.getFirst(), location.getLast(), Action.UPDATE, count)));
+    long rowCount = executeAndCountEffects(connection, statements);
+    LinkedHashMultiset.create(
+            Iterables.transform(
+                Sets.difference(earlierValues, readUpdatedRows(change)), UnmappedValue::location))
+        .forEachEntry(
+            (location, count) ->
+                affected.add(
+                    new UnmappedData(
+                        location.getFirst(), location.getLast(), Action.UPDATE, count)));
     connection.execute("ROLLBACK TO dry_run");
     if (rowCount > 0) {
       affected.add(
@@ -196,18 +198,45 @@ public final class AffectedDataFinder {
     Set<UnmappedValue> values = new LinkedHashSet<>();
     for (WrittenTable written : tables) {
       MappedTable table = written.table();
-      List<RowChange> updates = change.rows().stream().filter(row -> row.fragmentIndex() == table.getFragmentIndex() && row.before() != null && row.after() != null).toList();
+      List<RowChange> updates =
+          change.rows().stream()
+              .filter(
+                  row ->
+                      row.fragmentIndex() == table.getFragmentIndex()
+                          && row.before() != null
+                          && row.after() != null)
+              .toList();
       for (Column column : updates.isEmpty() ? List.<Column>of() : listUnmappedColumns(table)) {
         connection.execute(
             "SELECT hex(concat(%1$s)), sha2(%2$s, 256) FROM %3$s WHERE %2$s IS NOT NULL AND %4$s"
-                .formatted(table.listKeyColumns().getLast().getSqlName(), column.getSqlName(), table.definition().name(), written.matchRows(connection, change.id(), updates)),
-            row -> values.add(new UnmappedValue(List.of(table.definition().name().name(), column.name()), row.getText(0), row.getText(1))));
+                .formatted(
+                    table.listKeyColumns().getLast().getSqlName(),
+                    column.getSqlName(),
+                    table.definition().name(),
+                    written.matchRows(connection, change.id(), updates)),
+            row ->
+                values.add(
+                    new UnmappedValue(
+                        List.of(table.definition().name().name(), column.name()),
+                        row.getText(0),
+                        row.getText(1))));
       }
     }
     return values;
   }
 
-  private long countChangedRows() throws IOException {
+  /** Returns how many further rows the statements have updated or deleted, in whichever tables. */
+  static long executeAndCountEffects(MysqlConnection connection, List<String> statements)
+      throws IOException {
+    long expectedCount = countChangedRows(connection);
+    for (String statement : statements) {
+      long matchedCount = connection.execute(statement).getFirst();
+      expectedCount += statement.startsWith("INSERT") ? 0 : matchedCount;
+    }
+    return countChangedRows(connection) - expectedCount;
+  }
+
+  private static long countChangedRows(MysqlConnection connection) throws IOException {
     return connection.queryRows(COUNTER_QUERY).stream().mapToLong(row -> row.getLong(1)).sum();
   }
 }

@@ -1,7 +1,5 @@
 package io.docfed.store.mysql.amendment;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
@@ -23,7 +21,9 @@ import io.docfed.store.mysql.protocol.ServerException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -155,26 +155,43 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
     moveRemovals.add(removal);
   }
 
-  private void checkMoveRemovals() {
+  /**
+   * The locks of the moved rows keep further values and referring rows out, but not the rows that a
+   * trigger reaches. So those are counted in the real deletes.
+   */
+  private void deleteMovedRows(MysqlConnection session, List<RowChange> deletes)
+      throws IOException {
     for (DocumentChange removal : moveRemovals) {
-      for (UnmappedData data : listAffectedData(removal)) {
-        if (data.columnDefault() == null) {
-          throw writer.createRefusal(
-              "the move would destroy data that was added after its check: "
-                  + data.describeLocation());
-        }
+      List<UnmappedData> affected =
+          new AffectedDataFinder(session, tables).listAffectedData(removal, List.of());
+      if (!affected.isEmpty()) {
+        throw createMoveRefusal(affected.getFirst().describeLocation());
       }
     }
     moveRemovals.clear();
+    if (AffectedDataFinder.executeAndCountEffects(session, listWrites(session, deletes)) > 0) {
+      throw createMoveRefusal("rows that a trigger changes");
+    }
+  }
+
+  private DocfedException createMoveRefusal(String location) {
+    return writer.createRefusal(
+        "the move would destroy data that was added after its check: " + location);
   }
 
   @Override
   public void writeRowsWithEffects(List<RowChange> changes) {
-    checkMoveRemovals();
     call(
         session -> {
+          List<RowChange> remaining = changes;
+          if (!moveRemovals.isEmpty()
+              && changes.stream().anyMatch(change -> change.after() == null)) {
+            deleteMovedRows(
+                session, changes.stream().filter(change -> change.after() == null).toList());
+            remaining = changes.stream().filter(change -> change.after() != null).toList();
+          }
           for (List<String> part :
-              Lists.partition(listWrites(session, changes), STATEMENTS_PER_ROUND_TRIP)) {
+              Lists.partition(listWrites(session, remaining), STATEMENTS_PER_ROUND_TRIP)) {
             session.execute(String.join("; ", part));
           }
           return true;
@@ -213,8 +230,7 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
   @Override
   public void prepare(String name) {
     if (!name.equals(xaId.globalId())) {
-      throw new IllegalArgumentException(
-          "the transaction has begun as %s, not as %s".formatted(xaId.globalId(), name));
+      throw writer.createOverloaded("the commit log was restored during the amendment");
     }
     CompletableFuture<List<ChangeEvent>> logged = writer.getLoggedPrepares().expectPrepare(name);
     try {
@@ -257,10 +273,12 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
       }
       boolean isHidden =
           change instanceof ChangeEvent.DeleteItems
-              ? hiddenKeys.stream().anyMatch(hidden -> hidden.fragmentIndex() == key.fragmentIndex())
+              ? hiddenKeys.stream()
+                  .anyMatch(hidden -> hidden.fragmentIndex() == key.fragmentIndex())
               : lockedRows.contains(key) && !visibleKeys.contains(key);
       if (isHidden) {
-        throw writer.createRefusal("a trigger or a cascade of its database writes rows outside the source's view");
+        throw writer.createRefusal(
+            "a trigger or a cascade of its database writes rows outside the source's view");
       }
       hasUnlockedRow |= !lockedRows.contains(key);
     }

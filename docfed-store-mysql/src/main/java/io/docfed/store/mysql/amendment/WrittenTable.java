@@ -1,6 +1,5 @@
 package io.docfed.store.mysql.amendment;
 
-import java.util.Set;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -69,8 +69,15 @@ public record WrittenTable(
     return document + " AND " + literals;
   }
 
-  /** Adds the selected rows of the source's view to rows, and the others to hiddenKeys. Locks them, or fails at once. */
-  void lockRows(MysqlConnection connection, RowSelection selection, SortedMap<RowKey, Row> rows, Set<RowKey> hiddenKeys)
+  /**
+   * Adds the selected rows of the source's view to rows, and the others to hiddenKeys. Locks them,
+   * or fails at once.
+   */
+  void lockRows(
+      MysqlConnection connection,
+      RowSelection selection,
+      SortedMap<RowKey, Row> rows,
+      Set<RowKey> hiddenKeys)
       throws IOException {
     List<Object> itemKeys = selection.listItemKeys(table.getFragmentIndex());
     if (!selection.isWholeDocument()

@@ -70,8 +70,9 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
     return committingIds;
   }
 
-  boolean hasPendingBarrier() {
-    return !barriers.isEmpty();
+  boolean isBehindBarrier() {
+    return !barriers.isEmpty()
+        && (!cursor.hasPosition() || cursor.getOffset().isBefore(barriers.element().offset()));
   }
 
   /** The barrier arrives once the stream has passed the offset. */

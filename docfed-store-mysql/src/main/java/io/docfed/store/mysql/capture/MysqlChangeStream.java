@@ -40,7 +40,7 @@ final class MysqlChangeStream implements ChangeStream {
   private final TableScan<ControlConnection> scan;
   private @Nullable BinlogOffset visibleEnd;
 
-  /** The status checks since the last event, in each of which a barrier was pending. */
+  /** The status checks since the last event, in each of which the log had more. */
   private int stalledCheckCount;
 
   MysqlChangeStream(
@@ -160,7 +160,7 @@ final class MysqlChangeStream implements ChangeStream {
   /** After a failover, the deposed primary may still serve the open connections. */
   @Override
   public long checkRetainedBytes() {
-    stalledCheckCount = decoder.hasPendingBarrier() ? stalledCheckCount + 1 : 0;
+    stalledCheckCount = decoder.isBehindBarrier() ? stalledCheckCount + 1 : 0;
     if (stalledCheckCount > MAX_STALLED_CHECK_COUNT) {
       throw control
           .getDatabase()
