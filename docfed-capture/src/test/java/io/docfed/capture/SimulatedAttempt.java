@@ -174,7 +174,7 @@ final class SimulatedAttempt {
     boolean hasLocks = nodes.containsKey(source);
     OwnerAmendments node = getNode(source);
     OwnerAmendments.PendingRelease pending =
-        node.beginPrepare(new OwnerCall.Prepare(attemptId, List.of(changes.get(source)), hasLocks));
+        node.beginPrepare(new OwnerCall.Prepare(attemptId, List.of(changes.get(source)), hasLocks, List.of()));
     if (awaitsRelease) {
       steps.add(
           () -> {

@@ -126,6 +126,11 @@ final class SimulatedWriter implements OwnerWriter {
   }
 
   @Override
+  public List<LedgerEntry> readRecords(String afterName) {
+    return List.of();
+  }
+
+  @Override
   public List<WriteRule> listWriteRules() {
     return List.of();
   }

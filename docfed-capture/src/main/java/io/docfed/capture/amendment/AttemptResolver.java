@@ -1,5 +1,7 @@
 package io.docfed.capture.amendment;
 
+import com.google.common.collect.Iterables;
+import com.google.common.base.Splitter;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -80,6 +82,11 @@ public final class AttemptResolver {
     }
     int end = name.indexOf('_', namePrefix.length());
     return name.substring(namePrefix.length(), end < 0 ? name.length() : end);
+  }
+
+  /** Returns the attempt of a {@link #formatTransactionName} of any cluster, or "". */
+  public static String parseForeignAttemptId(String name) {
+    return Iterables.get(Splitter.on('_').split(name), 1, "");
   }
 
   /** Returns whether the attempt has committed. If not, it never will. */

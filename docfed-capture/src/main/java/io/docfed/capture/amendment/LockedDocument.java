@@ -1,5 +1,6 @@
 package io.docfed.capture.amendment;
 
+import io.docfed.source.wire.AmendmentRecord;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -226,11 +227,13 @@ final class LockedDocument implements AutoCloseable {
   }
 
   /** The log lists an attempt under a source only if it has rows there. */
-  synchronized void prepare(AttemptResolver names, String attemptId, boolean hasRows) {
+  synchronized void prepare(AttemptResolver names, String attemptId, boolean hasRows, List<AmendmentRecord> records) {
     LedgerEntry entry =
         new LedgerEntry(
             names.formatName(attemptId), Ascii.truncate(id.toString(), MAX_DETAIL_LENGTH, "..."));
-    if (hasRows && !transaction.tryUpdateLedger(List.of(), List.of(entry))) {
+    List<LedgerEntry> entries = Lists.newArrayList(entry);
+    records.forEach(amendment -> entries.add(amendment.createLedgerEntry()));
+    if (hasRows && !transaction.tryUpdateLedger(List.of(), entries)) {
       throw createConflict();
     }
     transaction.prepare(names.formatTransactionName(attemptId));

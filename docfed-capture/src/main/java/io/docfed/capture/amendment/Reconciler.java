@@ -66,6 +66,10 @@ public final class Reconciler {
         .readAttempts(environment.source().name(), firstNumber, environment.lifetime());
   }
 
+  private RecoveryRecords getRecords() {
+    return new RecoveryRecords(environment, writer.get(), names);
+  }
+
   private Ledger compareEntries(List<LedgerEntry> entries) {
     return new Ledger(names, entries, this::readAttempts);
   }
@@ -102,6 +106,9 @@ public final class Reconciler {
     Ledger ledger;
     try {
       ledger = readCompactedLedger();
+      if (canWrite) {
+        getRecords().writeKnownSources();
+      }
     } catch (DocfedException e) {
       // Capture continues if only amendments lack a privilege.
       if (isAmended || e.getCode() != ErrorCode.SOURCE_ERROR) {
@@ -192,6 +199,9 @@ public final class Reconciler {
       }
     }
     List<String> newerLines = new ArrayList<>(ledger.describeNewerAttempts());
+    if (!newerLines.isEmpty()) {
+      newerLines.addAll(getRecords().describeUnloggedAmendments());
+    }
     for (String name : names.listInheritedNames()) {
       newerLines.add(
           "the prepared transaction whose name ends in %s, which may have been acknowledged: unless a copy of this cluster is running, commit it or roll it back in the database"
@@ -240,7 +250,9 @@ public final class Reconciler {
         return "the database's rows are as they were before it";
       }
       Ledger.Update update = ledger.addAttempts(List.of(attempt));
-      if (transaction.tryUpdateLedger(update.removed(), update.added())) {
+      List<LedgerEntry> added = new ArrayList<>(update.added());
+      added.addAll(getRecords().createEntries(amendments));
+      if (transaction.tryUpdateLedger(update.removed(), added)) {
         transaction.commit();
         LOG.warn(
             "The database of source {} had lost {}, which has been written again",

@@ -31,6 +31,11 @@ final class BackupLog implements SurvivingLog, AutoCloseable {
   }
 
   @Override
+  public boolean containsAmendment(String amendmentId) {
+    return backup.getArchive().findAmendment(amendmentId) != 0;
+  }
+
+  @Override
   public void close() throws IOException {
     backup.close();
   }

@@ -1,5 +1,8 @@
 package io.docfed.cli.backup;
 
+import io.docfed.source.wire.AmendmentRecord;
+import io.docfed.source.node.recovery.LiveAgreementCheck;
+import io.docfed.model.catalog.Source;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.docfed.cli.cluster.LocalCluster;
@@ -40,13 +43,17 @@ final class DatabaseSurvey {
    * @param restoredNodes the local nodes to fill from the backup
    * @param rebaselinedNodes the local nodes whose databases the commit log cannot continue
    * @param otherReplicas the local nodes whose databases were not read
+   * @param undecidedLines lines about the prepared transactions that remain in live databases
+   * @param liveAmendments those that a live database holds, and the log lacks
    */
   record Result(
       List<String> findings,
       List<String> doubts,
       List<NodeConfig> restoredNodes,
       List<NodeConfig> rebaselinedNodes,
-      List<NodeConfig> otherReplicas) {}
+      List<NodeConfig> otherReplicas,
+      List<String> undecidedLines,
+      List<AmendmentRecord> liveAmendments) {}
 
   private final LocalCluster cluster;
   private final ClusterConfig config;
@@ -54,8 +61,11 @@ final class DatabaseSurvey {
   private final SurvivingLog log;
   private final boolean hasBackup;
   private final Path scratchDirectory;
+  private final LiveSurvey liveSurvey;
   private final Result result =
       new Result(
+          new ArrayList<>(),
+          new ArrayList<>(),
           new ArrayList<>(),
           new ArrayList<>(),
           new ArrayList<>(),
@@ -67,20 +77,21 @@ final class DatabaseSurvey {
   private final Map<String, SurvivingDatabase> databasesByShard = new LinkedHashMap<>();
 
   private DatabaseSurvey(
-      LocalCluster cluster, SurvivingLog log, boolean hasBackup, Path scratchDirectory) {
+      LocalCluster cluster, SurvivingLog log, boolean hasBackup, Path scratchDirectory, LiveSurvey.Options liveOptions) {
     this.cluster = cluster;
     this.log = log;
     this.hasBackup = hasBackup;
     this.scratchDirectory = scratchDirectory;
     config = cluster.getConfig();
     schema = config.federation().getSchema();
+    liveSurvey = new LiveSurvey(config.federation(), log, liveOptions);
   }
 
   /** Throws if the database of a local node is unreachable. Deletes scratchDirectory. */
   static Result run(
-      LocalCluster cluster, SurvivingLog log, boolean hasBackup, Path scratchDirectory)
+      LocalCluster cluster, SurvivingLog log, boolean hasBackup, Path scratchDirectory, LiveSurvey.Options liveOptions)
       throws IOException {
-    DatabaseSurvey survey = new DatabaseSurvey(cluster, log, hasBackup, scratchDirectory);
+    DatabaseSurvey survey = new DatabaseSurvey(cluster, log, hasBackup, scratchDirectory, liveOptions);
     try {
       for (Shard shard : cluster.getConfig().federation().getShards()) {
         if (!shard.source().readOnly()) {
@@ -88,8 +99,10 @@ final class DatabaseSurvey {
         }
       }
       survey.compareDatabases();
+      survey.compareLiveDatabases();
       return survey.result;
     } finally {
+      survey.liveSurvey.close();
       survey.databasesByShard.values().forEach(SurvivingDatabase::close);
       DurableFiles.deleteDirectory(scratchDirectory);
     }
@@ -215,7 +228,8 @@ final class DatabaseSurvey {
           name,
           "its database was written with another mapping than the federation file has, so all its values may read differently; use the latest mapping");
     }
-    checkKnownSources(name, database);
+    checkKnownSources(name, database.listKnownSources());
+    liveSurvey.addManagedDatabase(shard, database);
     if (isNewer) {
       checkAmendmentIds(name, database);
       result.rebaselinedNodes().addAll(localNodes);
@@ -235,8 +249,8 @@ final class DatabaseSurvey {
                         : isNewer ? ", which the backup lacks" : ", which the backup has"));
   }
 
-  private void checkKnownSources(String shardName, SurvivingDatabase database) {
-    for (String sourceName : database.listKnownSources()) {
+  private void checkKnownSources(String shardName, List<String> sourceNames) {
+    for (String sourceName : sourceNames) {
       if (config.federation().findSource(sourceName) == null) {
         addDoubt(
             shardName,
@@ -295,6 +309,34 @@ final class DatabaseSurvey {
                     .formatted(afterNumber, formatIds(ids)));
           }
         });
+  }
+
+  private void compareLiveDatabases() {
+    for (Source source : config.federation().listLiveSources()) {
+      if (source.hasPreparedWrites()) {
+        addLiveDatabase(source);
+      }
+    }
+    for (LiveAgreementCheck.MissingParts parts : liveSurvey.compareDatabases()) {
+      addDoubt(
+          parts.holderName(),
+          "it holds amendments whose parts %s lacks, of %s"
+              .formatted(parts.otherName(), formatIds(parts.ids())));
+    }
+    result.findings().addAll(liveSurvey.getFindings());
+    result.undecidedLines().addAll(liveSurvey.getUndecidedLines());
+    result.liveAmendments().addAll(liveSurvey.listKeptAmendments());
+  }
+
+  private void addLiveDatabase(Source source) {
+    try {
+      checkKnownSources(source.name(), liveSurvey.addLiveSource(source));
+    } catch (DocfedException e) {
+      if (LiveRecovery.hasLocalNode(cluster, source)) {
+        throw e;
+      }
+      addDoubt(source.name(), "this machine cannot read its database: " + e.getMessage());
+    }
   }
 
   /** They may be the only copy of an acknowledged amendment, and the rebaseline deletes them. */

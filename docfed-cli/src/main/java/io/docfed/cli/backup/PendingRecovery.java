@@ -1,5 +1,9 @@
 package io.docfed.cli.backup;
 
+import io.docfed.source.wire.AmendmentRecord;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
+import java.nio.file.StandardOpenOption;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
@@ -53,7 +57,13 @@ final class PendingRecovery {
     }
   }
 
-  void save(List<NodeConfig> rebaselinedNodes, List<NodeConfig> otherReplicas) throws IOException {
+  void save(List<NodeConfig> rebaselinedNodes, List<NodeConfig> otherReplicas, List<AmendmentRecord> liveAmendments) throws IOException {
+    Files.write(
+        getAmendmentFile(),
+        Codecs.encode(output -> Codecs.writeList(output, liveAmendments, AmendmentRecord::write)),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
     DurableFiles.writeString(getBackupIdFile(), backupId);
     for (NodeConfig node : nodes) {
       writeStep(
@@ -77,6 +87,9 @@ final class PendingRecovery {
       acceptDatabase(node);
       writeStep(node, Step.START);
     }
+    if (!cluster.getConfig().federation().listLiveSources().isEmpty()) {
+      recoverLiveSources(progress);
+    }
     cluster.getProcesses().startNodes(cluster.getLocalNodes(), false);
     List<NodeConfig> awaitedNodes = new ArrayList<>(cluster.getLocalNodes());
     for (NodeConfig node : listNodes(Step.START_WITHOUT_WAIT)) {
@@ -90,8 +103,24 @@ final class PendingRecovery {
     }
     if (!nodes.isEmpty()) {
       Files.delete(getBackupIdFile());
+      Files.delete(getAmendmentFile());
     }
     progress.finish(awaitedNodes.size() + " nodes ready");
+  }
+
+  /** No mediator runs yet: it would serve the backup's mirrors beside the newer databases. */
+  private void recoverLiveSources(Progress progress) throws IOException, InterruptedException {
+    LiveRecovery.run(
+        cluster,
+        nodes.isEmpty()
+            ? List.of()
+            : Codecs.readList(
+                new ByteReader(Files.readAllBytes(getAmendmentFile())), AmendmentRecord::read),
+        progress);
+  }
+
+  private Path getAmendmentFile() {
+    return getNodeDirectory(nodes.getFirst()).resolve("recovery-amendments");
   }
 
   private void acceptDatabase(NodeConfig node) throws IOException {

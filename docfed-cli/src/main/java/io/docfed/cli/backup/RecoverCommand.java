@@ -1,5 +1,7 @@
 package io.docfed.cli.backup;
 
+import io.docfed.commitlog.Decision;
+import com.google.common.collect.Iterables;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
@@ -32,7 +34,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "recover",
     description = {
-      "After the loss of the commit log, start the cluster on its managed databases as they stand.",
+      "After the loss of the commit log, start the cluster on its databases as they stand.",
       "Reports the last commit of each, and refuses unless it can prove that they agree."
     })
 public final class RecoverCommand implements Callable<Integer> {
@@ -60,6 +62,12 @@ public final class RecoverCommand implements Callable<Integer> {
       names = "--accept-doubts",
       description = "Continue although the documents in doubt may have parts of amendments.")
   private boolean acceptsDoubts;
+
+  @Option(
+      names = "--undecided",
+      paramLabel = "commit|rollback",
+      description = "End the prepared transactions of live databases whose outcome is unknown.")
+  private LiveSurvey.@Nullable Decision decision;
 
   @Option(names = "--dry-run", description = "Only report.")
   private boolean isDryRun;
@@ -176,12 +184,12 @@ public final class RecoverCommand implements Callable<Integer> {
       for (NodeConfig node : nodes) {
         targets.getDirectory(node).endRestore();
       }
-      pending.save(survey.rebaselinedNodes(), survey.otherReplicas());
+      pending.save(survey.rebaselinedNodes(), survey.otherReplicas(), survey.liveAmendments());
       progress.finish(nodeCount + " directories filled");
     }
   }
 
-  private static DatabaseSurvey.Result surveyDatabases(
+  private DatabaseSurvey.Result surveyDatabases(
       LocalCluster cluster, @Nullable Path logFile, RestoreTargets targets) throws IOException {
     Path scratch = targets.getScratchDirectory();
     try (BackupLog log = logFile == null ? null : new BackupLog(logFile, scratch)) {
@@ -189,18 +197,24 @@ public final class RecoverCommand implements Callable<Integer> {
           cluster,
           log == null ? SurvivingLog.EMPTY : log,
           log != null,
-          log == null ? scratch : scratch.resolve("stores"));
+          log == null ? scratch : scratch.resolve("stores"),
+          new LiveSurvey.Options(isDryRun, decision));
     }
   }
 
   private void printSurvey(DatabaseSurvey.Result survey) {
     survey.findings().forEach(System.out::println);
-    if (survey.doubts().isEmpty()) {
+    if (survey.doubts().isEmpty() && survey.undecidedLines().isEmpty()) {
       System.out.println("The sources agree: each amendment is at all of its sources or at none.");
       return;
     }
     System.out.println("In doubt:");
-    survey.doubts().forEach(doubt -> System.out.println("  " + doubt));
+    Iterables.concat(survey.doubts(), survey.undecidedLines())
+        .forEach(doubt -> System.out.println("  " + doubt));
+    if (!survey.undecidedLines().isEmpty()) {
+      throw new CommandException(
+          "prepared transactions hold locks in live databases, so nothing was recovered. Unless another cluster is using them, pass `--undecided commit`, which names the documents that then have a part of an amendment, or `--undecided rollback`, which may lose acknowledged amendments");
+    }
     if (!acceptsDoubts) {
       throw new CommandException(
           "cannot prove that the sources agree, so nothing was recovered. Provide later copies of what lacks commits, or return to a backup with `docfed restore --all`. Or pass --accept-doubts, and correct those documents with amendments before you admit users");

@@ -180,7 +180,7 @@ public final class RestoreCommand implements Callable<Integer> {
             .toList();
     if (!names.isEmpty()) {
       System.err.printf(
-          "warning: the databases of %s keep their parts of all amendments after this snapshot, and the other sources have lost theirs. Find those amendments in the audit log, and correct their documents before you confirm the users%n",
+          "warning: the databases of %s keep their parts of all amendments after this snapshot, and the other sources have lost theirs. Such a source is diverged until you decide with `docfed source reconcile`, which lists the documents%n",
           String.join(", ", names));
     }
   }

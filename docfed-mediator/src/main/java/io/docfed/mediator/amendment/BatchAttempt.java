@@ -85,6 +85,9 @@ final class BatchAttempt implements AutoCloseable {
       return false;
     }
     List<PendingAmendment> selected = selectAmendments(waiting, draft);
+    if (!selected.isEmpty() && !allowsShortcuts) {
+      live.assignId(selected.getFirst().request.info().amendmentId());
+    }
     List<PendingAmendment> members = new ArrayList<>();
     AmendmentBatch batch;
     try {

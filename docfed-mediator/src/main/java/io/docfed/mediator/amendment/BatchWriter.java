@@ -65,7 +65,7 @@ final class BatchWriter {
     this.uploadListener = uploadListener;
     federation = context.federation();
     writer = context.writer();
-    liveChanges = new LiveChanges(federation);
+    liveChanges = new LiveChanges(federation, id, snapshot);
 
     uploadPermits = context.uploadPermits();
     this.id = id;

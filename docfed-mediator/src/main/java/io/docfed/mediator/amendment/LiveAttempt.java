@@ -1,5 +1,8 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.source.wire.AmendmentRecord;
+import java.util.HexFormat;
+import java.security.SecureRandom;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -53,9 +56,10 @@ final class LiveAttempt implements AutoCloseable {
 
   private static final Duration LOCK_RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private final CoordinatorContext context;
   private final DocumentId id;
-  private final String attemptId = UUID.randomUUID().toString().replace("-", "");
   private final Map<Source, RowSelection> selections = new LinkedHashMap<>();
   private final Map<Source, SortedMap<RowKey, Row>> lockedRows = new LinkedHashMap<>();
 
@@ -65,12 +69,20 @@ final class LiveAttempt implements AutoCloseable {
   /** The sources whose unmapped data was checked under the locks. */
   private final Set<Source> inspectedSources = new HashSet<>();
 
+  private String attemptId = "";
   private Deadline lockRenewal = Deadline.createUnlimited();
   private boolean isCommitted;
 
   LiveAttempt(CoordinatorContext context, DocumentId id) {
     this.context = context;
     this.id = id;
+  }
+
+  /** Gives the attempt its id, before its first call. */
+  void assignId(String firstAmendmentId) {
+    attemptId =
+        AmendmentRecord.formatAttemptPrefix(firstAmendmentId)
+            + HexFormat.of().toHexDigits(RANDOM.nextLong());
   }
 
   /** Returns the id that the commit must name, or "" if nothing is prepared. */
@@ -183,7 +195,7 @@ final class LiveAttempt implements AutoCloseable {
    * @param changesByMember for each amendment of the batch, its rows at each live source
    */
   Map<Source, OwnerCall.StoredChanges> prepare(
-      List<Map<Source, List<RowChange>>> changesByMember, List<Source> barrierSources) {
+      List<Map<Source, List<RowChange>>> changesByMember, List<AmendmentRecord> records, List<Source> barrierSources) {
     renewLocksIfOld();
     Set<Source> sources = new LinkedHashSet<>(lockedRows.keySet());
     changesByMember.forEach(changes -> sources.addAll(changes.keySet()));
@@ -203,7 +215,10 @@ final class LiveAttempt implements AutoCloseable {
                             changes ->
                                 new DocumentChange(id, changes.getOrDefault(source, List.of())))
                         .toList(),
-                    hasLocks(source)));
+                    hasLocks(source),
+                    records.stream()
+                        .filter(amendment -> amendment.sourceNames().contains(source.name()))
+                        .toList()));
     barriers.awaitAll();
     return results;
   }

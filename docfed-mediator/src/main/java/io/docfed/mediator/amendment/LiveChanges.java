@@ -1,5 +1,11 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.source.wire.AmendmentRecord;
+import io.docfed.model.id.DocumentId;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.Set;
+import io.docfed.model.change.Snapshot;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ShardChange;
@@ -55,13 +61,17 @@ final class LiveChanges {
   }
 
   private final Federation federation;
+  private final DocumentId id;
+  private final Snapshot snapshot;
   private final List<Map<Source, List<RowChange>>> changesByMember = new ArrayList<>();
 
   /** For each member, how many of its managed parts have a header row. Those come first. */
   private final List<Integer> headerPartCounts = new ArrayList<>();
 
-  LiveChanges(Federation federation) {
+  LiveChanges(Federation federation, DocumentId id, Snapshot snapshot) {
     this.federation = federation;
+    this.id = id;
+    this.snapshot = snapshot;
   }
 
   void addMember(Member member, int headerPartCount) {
@@ -74,7 +84,7 @@ final class LiveChanges {
    */
   List<AmendmentBatch.Member> prepare(
       LiveAttempt attempt, List<AmendmentBatch.Member> members, List<Source> barrierSources) {
-    Map<Source, OwnerCall.StoredChanges> results = attempt.prepare(changesByMember, barrierSources);
+    Map<Source, OwnerCall.StoredChanges> results = attempt.prepare(changesByMember, listRecords(members), barrierSources);
     if (members.size() > 1
         && results.values().stream().anyMatch(OwnerCall.StoredChanges::hasOtherValues)) {
       throw new BatchMismatchException();
@@ -101,5 +111,26 @@ final class LiveChanges {
       completed.add(new AmendmentBatch.Member(member.info(), member.epoch(), parts));
     }
     return completed;
+  }
+
+  private List<AmendmentRecord> listRecords(List<AmendmentBatch.Member> members) {
+    List<AmendmentRecord> records = new ArrayList<>();
+    for (int index = 0; index < members.size(); index++) {
+      Set<Source> liveSources = changesByMember.get(index).keySet();
+      AmendmentBatch.Member member = members.get(index);
+      if (!liveSources.isEmpty()) {
+        Iterable<String> names =
+            Iterables.concat(
+                Iterables.transform(liveSources, Source::name),
+                Lists.transform(member.parts(), ChangePart::shardName));
+        records.add(
+            new AmendmentRecord(
+                snapshot.number(),
+                id,
+                member.info(),
+                AmendmentRecord.listSourceNames(federation, names)));
+      }
+    }
+    return records;
   }
 }

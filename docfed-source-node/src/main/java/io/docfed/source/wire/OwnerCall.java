@@ -88,8 +88,9 @@ public sealed interface OwnerCall<R> {
    *
    * @param changes one for each amendment of the batch, all of one document
    * @param needsEarlierLocks whether to fail if the attempt's locks have expired
+   * @param records one for each amendment that changes the source
    */
-  record Prepare(String attemptId, List<DocumentChange> changes, boolean needsEarlierLocks)
+  record Prepare(String attemptId, List<DocumentChange> changes, boolean needsEarlierLocks, List<AmendmentRecord> records)
       implements OwnerCall<StoredChanges> {
     @Override
     public void write(ByteWriter output) {
@@ -97,6 +98,7 @@ public sealed interface OwnerCall<R> {
       output.writeString(attemptId);
       Codecs.writeList(output, changes, DocumentChange::write);
       output.writeBoolean(needsEarlierLocks);
+      Codecs.writeList(output, records, AmendmentRecord::write);
     }
 
     @Override
@@ -232,7 +234,8 @@ public sealed interface OwnerCall<R> {
           new Prepare(
               input.readString(),
               Codecs.readList(input, DocumentChange::read),
-              input.readBoolean());
+              input.readBoolean(),
+              Codecs.readList(input, AmendmentRecord::read));
       case 3 -> new Finish(input.readString(), input.readBoolean());
       case 4 -> new CheckChanges(Codecs.readList(input, DocumentChange::read));
       case 5 -> new ListAffectedData(input.readString(), DocumentChange.read(input));

@@ -5,6 +5,14 @@ package io.docfed.source.capture;
  * rows together with the amendments that have written them. It is not captured.
  *
  * @param name the primary key, of at most 64 letters, digits and underscores
- * @param detail any text of at most 200 characters
+ * @param detail any text of a few kilobytes at most
  */
-public record LedgerEntry(String name, String detail) {}
+public record LedgerEntry(String name, String detail) {
+  /**
+   * Begins the name of a <i>record</i>, which is permanent and is read only in pages. The names of
+   * all other entries sort before it.
+   */
+  public static final String RECORD_PREFIX = "r";
+
+  public static final int RECORDS_PER_PAGE = 5000;
+}

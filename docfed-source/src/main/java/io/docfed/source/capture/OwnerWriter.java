@@ -49,9 +49,13 @@ public interface OwnerWriter extends AutoCloseable {
   void finishPrepared(String name, boolean commits);
 
   /**
-   * Returns the committed entries of all clusters at one moment, or none if the table is absent.
+   * Returns the committed entries of all clusters at one moment, without the records, or none if
+   * the table is absent.
    */
   List<LedgerEntry> readLedger();
+
+  /** Returns the next page of {@linkplain LedgerEntry#RECORD_PREFIX records}, ordered by name. */
+  List<LedgerEntry> readRecords(String afterName);
 
   /**
    * Creates the ledger's table if it is absent, and commits {@link Transaction#tryUpdateLedger}

@@ -1,5 +1,6 @@
 package io.docfed.source.node.read;
 
+import io.docfed.source.client.StatusReason;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -124,7 +125,12 @@ public final class SubqueryService implements AutoCloseable {
       call.respond(SubqueryCodec.encodeResult(createEmptyResult(subquery)));
       return;
     }
-    state.checkReadable(header.lastCommit());
+    // The conflict may be with an outdated mirror, whose capture needs these ids to catch up.
+    if (!includesHiddenRows
+        || !(subquery instanceof Subquery.Find)
+        || state.getCurrent().reason().code() != StatusReason.Code.ID_CONFLICT) {
+      state.checkReadable(header.lastCommit());
+    }
 
     scheduleSubquery(call, header, subquery, state.getIdConflicts());
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AgreementCheck {
   /** No log has this many commits between two restores, and a restore skips far more numbers. */
-  private static final long MAX_COMMITS_WITHOUT_RESTORE = 1L << 36;
+  static final long MAX_COMMITS_WITHOUT_RESTORE = 1L << 36;
 
   private final SurvivingLog log;
   private final Map<String, DatabaseState> newerDatabases = new HashMap<>();

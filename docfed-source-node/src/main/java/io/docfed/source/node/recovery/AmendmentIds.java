@@ -1,5 +1,10 @@
 package io.docfed.source.node.recovery;
 
+import io.docfed.source.wire.AmendmentRecord;
+import io.docfed.model.io.Codecs;
+import java.util.function.Consumer;
+import com.google.common.collect.Lists;
+import java.util.Set;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Futures;
@@ -41,10 +46,20 @@ public final class AmendmentIds {
   /** The documents of one batch commit concurrently. */
   private static final int BATCH_SIZE = 256;
 
-  private record Entry(LogPosition position, DocumentId documentId, AmendmentInfo info) {
+  /** A record's sourceNames are the names of the commit's other shards. */
+  private record Entry(LogPosition position, AmendmentRecord amendment) {
     static Entry decode(byte[] encoded) {
       ByteReader input = new ByteReader(encoded);
-      return new Entry(LogPosition.read(input), DocumentId.read(input), AmendmentInfo.read(input));
+      LogPosition position = LogPosition.read(input);
+      return new Entry(
+          position,
+          new AmendmentRecord(
+              position.number(),
+              DocumentId.read(input),
+              AmendmentInfo.read(input),
+              input.getRemaining() == 0
+                  ? Set.of()
+                  : Set.copyOf(Codecs.readList(input, ByteReader::readString))));
     }
   }
 
@@ -60,6 +75,7 @@ public final class AmendmentIds {
       amendment.documentId().write(output);
       new AmendmentInfo(info.amendmentId(), info.bodyHash(), info.kind(), info.user(), null)
           .write(output);
+      Codecs.writeList(output, commit.otherShardNames(), (name, _) -> output.writeString(name));
       String digits = Long.toString(commit.getNumber());
       puts.put(PREFIX + "0".repeat(16 - digits.length()) + digits, output.toByteArray());
     }
@@ -88,21 +104,33 @@ public final class AmendmentIds {
   }
 
   private static void commitBatch(List<Entry> batch, CommitLog log, Deadline deadline) {
-    if (batch.isEmpty() || log.containsPosition(batch.getLast().position(), deadline)) {
-      return;
+    if (!batch.isEmpty() && !log.containsPosition(batch.getLast().position(), deadline)) {
+      commitIds(Lists.transform(batch, Entry::amendment), log, deadline);
     }
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<?>> results = new ArrayList<>();
-      for (Collection<Entry> entries : Multimaps.index(batch, Entry::documentId).asMap().values()) {
-        results.add(
-            executor.submit(() -> entries.forEach(entry -> commitId(entry, log, deadline))));
+  }
+
+  /** Passes on the store's records, whose sourceNames are those of the other shards. */
+  static void scanRecords(Store store, Consumer<AmendmentRecord> consumer) {
+    store.scanJournal(PREFIX, (_, value) -> consumer.accept(Entry.decode(value).amendment()));
+  }
+
+  /** Commits each id, unless the log has it. */
+  public static void commitIds(List<AmendmentRecord> records, CommitLog log, Deadline deadline) {
+    for (List<AmendmentRecord> batch : Lists.partition(records, BATCH_SIZE)) {
+      try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        List<Future<?>> results = new ArrayList<>();
+        for (Collection<AmendmentRecord> entries :
+            Multimaps.index(batch, AmendmentRecord::documentId).asMap().values()) {
+          results.add(
+              executor.submit(() -> entries.forEach(entry -> commitId(entry, log, deadline))));
+        }
+        results.forEach(Futures::getUnchecked);
       }
-      results.forEach(Futures::getUnchecked);
     }
   }
 
   /** The commit is an update, because a create or a drop without rows would mislead its readers. */
-  private static void commitId(Entry entry, CommitLog log, Deadline deadline) {
+  private static void commitId(AmendmentRecord entry, CommitLog log, Deadline deadline) {
     AmendmentInfo lost = entry.info();
     AmendmentInfo info =
         new AmendmentInfo(
@@ -110,8 +138,8 @@ public final class AmendmentIds {
             lost.bodyHash(),
             AmendmentInfo.Kind.UPDATE,
             lost.user(),
-            "recovered from a database: the %s of commit %d, whose changes and reason were lost with the commit log"
-                .formatted(lost.kind().name().toLowerCase(Locale.ROOT), entry.position().number()));
+            "recovered from a database: the %s at about commit %d, whose changes and reason were lost with the commit log"
+                .formatted(lost.kind().name().toLowerCase(Locale.ROOT), entry.number()));
     List<DocumentWrite> writes = List.of(new DocumentWrite(entry.documentId(), info, List.of()));
     Decision decision;
     do {

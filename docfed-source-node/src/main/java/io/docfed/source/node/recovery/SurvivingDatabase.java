@@ -1,5 +1,10 @@
 package io.docfed.source.node.recovery;
 
+import io.docfed.source.wire.AmendmentRecord;
+import java.util.function.Consumer;
+import io.docfed.model.catalog.Federation;
+import java.util.Set;
+import com.google.common.collect.Sets;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
@@ -60,6 +65,23 @@ public final class SurvivingDatabase implements AutoCloseable {
   /** See {@link KnownSources}. */
   public List<String> listKnownSources() {
     return storage.call(KnownSources::read);
+  }
+
+  /** Passes on the records of the database's amendments, in commit order. */
+  public void scanAmendments(Federation federation, Consumer<AmendmentRecord> consumer) {
+    storage.run(
+        data ->
+            AmendmentIds.scanRecords(
+                data.store,
+                stored ->
+                    consumer.accept(
+                        new AmendmentRecord(
+                            stored.number(),
+                            stored.documentId(),
+                            stored.info(),
+                            AmendmentRecord.listSourceNames(
+                                federation,
+                                Sets.union(stored.sourceNames(), Set.of(shard.getName())))))));
   }
 
   /** Returns the number above which the database has the id of every amendment that it holds. */

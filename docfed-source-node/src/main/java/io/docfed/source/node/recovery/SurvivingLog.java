@@ -21,6 +21,11 @@ public interface SurvivingLog {
         public long findLastAmendment(DocumentId id) {
           return 0;
         }
+
+        @Override
+        public boolean containsAmendment(String amendmentId) {
+          return false;
+        }
       };
 
   long getHeadNumber();
@@ -29,4 +34,6 @@ public interface SurvivingLog {
 
   /** Returns the number of the document's last amendment, or 0. */
   long findLastAmendment(DocumentId id);
+
+  boolean containsAmendment(String amendmentId);
 }

@@ -27,6 +27,11 @@ class AgreementCheckTest {
     }
 
     @Override
+    public boolean containsAmendment(String amendmentId) {
+      throw new AssertionError("positions decide for managed databases");
+    }
+
+    @Override
     public long findLastAmendment(DocumentId id) {
       return id.equals(DocumentId.of(1)) ? getHeadNumber : 0;
     }

@@ -60,8 +60,20 @@ public record LedgerTable(TableName name) {
   }
 
   public List<LedgerEntry> readEntries(MysqlConnection connection) throws IOException {
+    return selectEntries(connection, "name < " + quoteText(LedgerEntry.RECORD_PREFIX));
+  }
+
+  List<LedgerEntry> readRecords(MysqlConnection connection, String afterName) throws IOException {
+    return selectEntries(
+        connection,
+        "name > %s ORDER BY name LIMIT %d"
+            .formatted(quoteText(afterName), LedgerEntry.RECORDS_PER_PAGE));
+  }
+
+  private List<LedgerEntry> selectEntries(MysqlConnection connection, String condition)
+      throws IOException {
     return exists(connection)
-        ? connection.queryRows("SELECT name, detail FROM " + name).stream()
+        ? connection.queryRows("SELECT name, detail FROM %s WHERE %s".formatted(name, condition)).stream()
             .map(row -> new LedgerEntry(row.getText(0), row.getText(1)))
             .toList()
         : List.of();

@@ -229,6 +229,11 @@ public final class MysqlOwnerWriter implements OwnerWriter {
   }
 
   @Override
+  public List<LedgerEntry> readRecords(String afterName) {
+    return call(connection -> ledger.readRecords(connection, afterName));
+  }
+
+  @Override
   public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
     return call(
         connection -> {

@@ -47,8 +47,23 @@ record LedgerTable(String name) {
   }
 
   List<LedgerEntry> readEntries(Connection connection) throws SQLException {
+    return selectEntries(
+        connection, Sql.of("name < {}", Sql.bind(LedgerEntry.RECORD_PREFIX, "text")));
+  }
+
+  List<LedgerEntry> readRecords(Connection connection, String afterName) throws SQLException {
+    return selectEntries(
+        connection,
+        Sql.of(
+            "name > {} ORDER BY name LIMIT {}",
+            Sql.bind(afterName, "text"),
+            LedgerEntry.RECORDS_PER_PAGE));
+  }
+
+  private List<LedgerEntry> selectEntries(Connection connection, Sql condition)
+      throws SQLException {
     return exists(connection)
-        ? Sql.of("SELECT name, detail FROM {}", name)
+        ? Sql.of("SELECT name, detail FROM {} WHERE {}", name, condition)
             .queryRows(connection, row -> new LedgerEntry(row.getString(1), row.getString(2)))
         : List.of();
   }

@@ -153,6 +153,11 @@ final class PostgresOwnerWriter implements OwnerWriter {
   }
 
   @Override
+  public List<LedgerEntry> readRecords(String afterName) {
+    return call(connection -> ledger.readRecords(connection, afterName));
+  }
+
+  @Override
   public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
     return call(
         connection -> {

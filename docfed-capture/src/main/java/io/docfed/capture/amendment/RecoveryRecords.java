@@ -1,0 +1,113 @@
+package io.docfed.capture.amendment;
+
+import io.docfed.source.wire.AmendmentRecord;
+import java.util.ArrayList;
+import io.docfed.capture.CaptureEnvironment;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.capture.CommittedAttempt;
+import com.google.common.collect.Iterables;
+import io.docfed.source.capture.LedgerEntry;
+import java.util.List;
+import com.google.common.collect.Lists;
+import io.docfed.source.capture.OwnerWriter;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.model.catalog.Source;
+import com.google.common.base.Splitter;
+/** The entries of a ledger that matter only after the loss of the commit log or its restore. */
+public final class RecoveryRecords {
+  /** Sorts among the ledger's entries, and is the name of no attempt. */
+  private static final String SOURCES_PREFIX = "0_sources_";
+
+  private static final int MAX_LISTED_COUNT = 1000;
+
+  private final CaptureEnvironment environment;
+  private final OwnerWriter writer;
+  private final AttemptResolver names;
+
+  RecoveryRecords(CaptureEnvironment environment, OwnerWriter writer, AttemptResolver names) {
+    this.environment = environment;
+    this.writer = writer;
+    this.names = names;
+  }
+
+  /** Returns the sources of the federations whose clusters have used the ledger. */
+  public static List<String> readKnownSources(OwnerWriter writer) {
+    return writer.readLedger().stream()
+        .filter(entry -> entry.name().startsWith(SOURCES_PREFIX))
+        .flatMap(entry -> Splitter.on(' ').splitToStream(entry.detail()))
+        .distinct()
+        .toList();
+  }
+
+  /** They reveal a source that was added after a backup. Each definition begins a new session. */
+  void writeKnownSources() {
+    LedgerEntry current =
+        new LedgerEntry(
+            SOURCES_PREFIX + names.formatName(""),
+            String.join(" ", Lists.transform(environment.federation().getSources(), Source::name)));
+    List<LedgerEntry> stored =
+        writer.readLedger().stream().filter(entry -> entry.name().equals(current.name())).toList();
+    if (!stored.contains(current)) {
+      var _ = writer.tryUpdateLedger(stored, List.of(current));
+    }
+  }
+
+  /** Returns the records of lost amendments that are written again. */
+  List<LedgerEntry> createEntries(List<Commit.Amendment> amendments) {
+    return amendments.stream()
+        .map(
+            amendment ->
+                new AmendmentRecord(
+                    amendment.getNumber(),
+                    amendment.documentId(),
+                    amendment.info(),
+                    AmendmentRecord.listSourceNames(
+                        environment.federation(),
+                        Iterables.transform(amendment.changes(), ShardChange::shardName))))
+        .filter(amendment -> amendment.sourceNames().contains(environment.source().name()))
+        .map(AmendmentRecord::createLedgerEntry)
+        .toList();
+  }
+
+  /** Describes the first amendments that follow the log's last one, and that the log lacks. */
+  List<String> describeUnloggedAmendments() {
+    List<String> lines = new ArrayList<>();
+    AmendmentRecord.scanLedger(
+        writer,
+        findLastAttemptNumber(),
+        amendment -> {
+          String amendmentId = amendment.info().amendmentId();
+          if (environment.log().findAmendment(amendmentId, environment.lifetime()) == null) {
+            lines.add(
+                "among them document %s (amendment \"%s\" by %s), which changed %s"
+                    .formatted(
+                        amendment.documentId(),
+                        amendmentId,
+                        amendment.info().user(),
+                        String.join(", ", amendment.sourceNames())));
+          }
+          return lines.size() < MAX_LISTED_COUNT;
+        });
+    return lines;
+  }
+
+  /** Returns 0 if the log has no attempt of the source. */
+  private long findLastAttemptNumber() {
+    long low = 0;
+    for (long high = environment.log().readSnapshot(environment.lifetime()).number();
+        low < high; ) {
+      long middle = low + (high - low + 1) / 2;
+      List<CommittedAttempt> later =
+          environment
+              .log()
+              .getCaptureLog()
+              .readAttempts(environment.source().name(), middle, environment.lifetime());
+      if (later.isEmpty()) {
+        high = middle - 1;
+      } else {
+        low = later.getLast().firstNumber();
+      }
+    }
+    return low;
+  }
+}
