@@ -384,3 +384,21 @@ Three smaller faults were fixed later: an import accepted the id of an invalid l
 Not fixed: during an apply on four overloaded cores, p99 rose from 60 ms to 3 s, without a miss.
 
 Not tried: network partitions of live sources, a failover with the old primary still running, PostgreSQL releases other than 15, and concurrent applies.
+
+## Owners' databases, recovery and exports
+
+A model tester who had written none of the code tried legacy tables with triggers and cascades, and the loss of the commit log, on separate processes.
+
+| Find | Outcome |
+|---|---|
+| Amendments of live sources destroyed rows and values that no preview showed, in six ways, and left sequences behind. Managed sources held in the four that were tried on them | [Fixed](bugs/live-amendment-destroys-unshown-data.md) |
+| `recover` tore, repeated and rolled back amendments of live sources, never finished after moves, and missed an added source | [Fixed](bugs/recovery-ignores-live-databases.md) |
+| A restored copy of a cluster rolled back the original's amendments | [Fixed](bugs/restored-log-rolls-back-amendments.md) |
+| `restore --all` served half of an amendment without notice | The source is now [diverged](live-divergence.md), and `source reconcile` names the documents |
+| A rebaseline exported requests that set computed fields | [Fixed](bugs/rebaseline-exports-computed-fields.md) |
+| An invalid row disclosed a hidden id | [Fixed](bugs/invalid-row-discloses-hidden-id.md) |
+| A CSV export dropped the quotes of a JSON string, and an import refused an exported `-Infinity` | Fixed |
+| An amendment whose session the database had ended for idleness got 502 | It is now retried. No test has this case |
+| A move between two live sources of one table is refused | Open, among the known issues |
+
+The author of the fixes ran the tester's scripts again. The tester has not tried to break them.

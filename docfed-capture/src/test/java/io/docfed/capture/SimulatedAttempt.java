@@ -174,7 +174,8 @@ final class SimulatedAttempt {
     boolean hasLocks = nodes.containsKey(source);
     OwnerAmendments node = getNode(source);
     OwnerAmendments.PendingRelease pending =
-        node.beginPrepare(new OwnerCall.Prepare(attemptId, List.of(changes.get(source)), hasLocks, List.of()));
+        node.beginPrepare(
+            new OwnerCall.Prepare(attemptId, List.of(changes.get(source)), hasLocks, List.of()));
     if (awaitsRelease) {
       steps.add(
           () -> {

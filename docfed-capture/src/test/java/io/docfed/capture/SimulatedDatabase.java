@@ -3,6 +3,7 @@ package io.docfed.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -120,7 +121,9 @@ final class SimulatedDatabase implements OwnerDatabase {
       List<LedgerEntry> added) {
     ledger = new TreeMap<>(ledger);
     removed.forEach(entry -> ledger.remove(entry.name()));
-    for (LedgerEntry entry : added) {
+    // Only a recovery reads the permanent records.
+    for (LedgerEntry entry :
+        Iterables.filter(added, entry -> !entry.name().startsWith(LedgerEntry.RECORD_PREFIX))) {
       ledger.put(entry.name(), entry.detail());
       if (!entry.name().endsWith("_")) {
         assertThat(preparedNames.contains(entry.name()) && !writes.isEmpty() && isLedgerIntact)

@@ -14,6 +14,7 @@ import io.docfed.mediator.amendment.EarlierFederations;
 import io.docfed.mediator.amendment.VersionOverlay;
 import io.docfed.mediator.cache.RingStore;
 import io.docfed.mediator.feed.FeedContext;
+import io.docfed.mediator.live.DocumentLookup;
 import io.docfed.mediator.live.LiveSources;
 import io.docfed.mediator.load.Importer;
 import io.docfed.mediator.query.EarlyReadPolicy;
@@ -109,7 +110,8 @@ public final class Mediator implements AutoCloseable {
             sources.writer(),
             commitLog,
             peers,
-            sources.views()::predictLocation);
+            sources.views()::predictLocation,
+            DocumentLookup.create(liveSources, engine));
   }
 
   /**

@@ -319,6 +319,29 @@ class RebaselineTest {
           .set("options", Json.MAPPER.valueToTree(server.getStoreOptions("shop")));
     }
 
+    @Test
+    void exportsRequestsWithoutComputedFields() throws Exception {
+      unmappedColumn = ", state_length integer GENERATED ALWAYS AS (length(state)) STORED";
+      config.withObject("/fields").put("state_length", "INTEGER?");
+      config.withObject("/collections/lines").put("label_length", "INTEGER?");
+      config
+          .withObject("/sources/shop")
+          .put("view", "SELECT id, state, state_length, lines FROM orders");
+      config
+          .withArray("/sources/shop/store/computed_fields")
+          .add("state_length")
+          .add("lines.label_length");
+      startFederation();
+      commitAmendment(1, "{set: {state: longer}}");
+      commitAmendment(2, "{upsert: {lines: [{n: 2, label: longer}]}}");
+      commitAmendment(5, "{create: {state: new, lines: [{n: 1, label: new}]}}");
+      List<String> amended = queryOrders();
+
+      acceptOrders(INITIAL_STATES).sendRequests(federation.getClient(0));
+
+      assertThat(queryOrders()).isEqualTo(amended);
+    }
+
     @Override
     void createOrders(String namePrefix, Map<Integer, String> statesById) throws Exception {
       server.execute(

@@ -1,9 +1,9 @@
 package io.docfed.capture.amendment;
 
-import com.google.common.collect.Iterables;
-import com.google.common.base.Splitter;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.capture.CaptureEnvironment;

@@ -1,6 +1,5 @@
 package io.docfed.capture.amendment;
 
-import io.docfed.source.wire.AmendmentRecord;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -22,6 +21,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.wire.AmendmentRecord;
 import io.docfed.source.wire.OwnerCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -227,7 +227,8 @@ final class LockedDocument implements AutoCloseable {
   }
 
   /** The log lists an attempt under a source only if it has rows there. */
-  synchronized void prepare(AttemptResolver names, String attemptId, boolean hasRows, List<AmendmentRecord> records) {
+  synchronized void prepare(
+      AttemptResolver names, String attemptId, boolean hasRows, List<AmendmentRecord> records) {
     LedgerEntry entry =
         new LedgerEntry(
             names.formatName(attemptId), Ascii.truncate(id.toString(), MAX_DETAIL_LENGTH, "..."));

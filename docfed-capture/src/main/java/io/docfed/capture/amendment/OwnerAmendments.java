@@ -206,7 +206,10 @@ public final class OwnerAmendments implements AutoCloseable {
     try (LockedDocument document = open == null ? beginAttempt(attemptId, id) : open.document()) {
       List<DocumentChange> stored = call.changes().stream().map(document::writeChange).toList();
       document.prepare(
-          names, attemptId, stored.stream().anyMatch(change -> !change.rows().isEmpty()), call.records());
+          names,
+          attemptId,
+          stored.stream().anyMatch(change -> !change.rows().isEmpty()),
+          call.records());
       return new PendingRelease(
           attemptId,
           session.addPrepared(attemptId, document.getSelection(), environment.clock().getAsLong()),

@@ -1,18 +1,19 @@
 package io.docfed.capture.amendment;
 
-import io.docfed.source.wire.AmendmentRecord;
-import java.util.ArrayList;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.docfed.capture.CaptureEnvironment;
 import io.docfed.commitlog.Commit;
-import io.docfed.commitlog.capture.CommittedAttempt;
-import com.google.common.collect.Iterables;
-import io.docfed.source.capture.LedgerEntry;
-import java.util.List;
-import com.google.common.collect.Lists;
-import io.docfed.source.capture.OwnerWriter;
 import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.model.catalog.Source;
-import com.google.common.base.Splitter;
+import io.docfed.source.capture.LedgerEntry;
+import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.wire.AmendmentRecord;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The entries of a ledger that matter only after the loss of the commit log or its restore. */
 public final class RecoveryRecords {
   /** Sorts among the ledger's entries, and is the name of no attempt. */

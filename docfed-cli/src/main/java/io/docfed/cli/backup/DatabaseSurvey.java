@@ -1,8 +1,5 @@
 package io.docfed.cli.backup;
 
-import io.docfed.source.wire.AmendmentRecord;
-import io.docfed.source.node.recovery.LiveAgreementCheck;
-import io.docfed.model.catalog.Source;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.docfed.cli.cluster.LocalCluster;
@@ -12,6 +9,7 @@ import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.NodeDirectory;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Schema;
 import io.docfed.rpc.Topology;
@@ -19,9 +17,11 @@ import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.recovery.AgreementCheck;
 import io.docfed.source.node.recovery.DatabaseState;
 import io.docfed.source.node.recovery.Doubt;
+import io.docfed.source.node.recovery.LiveAgreementCheck;
 import io.docfed.source.node.recovery.SurvivingDatabase;
 import io.docfed.source.node.recovery.SurvivingLog;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.source.wire.AmendmentRecord;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,7 +77,11 @@ final class DatabaseSurvey {
   private final Map<String, SurvivingDatabase> databasesByShard = new LinkedHashMap<>();
 
   private DatabaseSurvey(
-      LocalCluster cluster, SurvivingLog log, boolean hasBackup, Path scratchDirectory, LiveSurvey.Options liveOptions) {
+      LocalCluster cluster,
+      SurvivingLog log,
+      boolean hasBackup,
+      Path scratchDirectory,
+      LiveSurvey.Options liveOptions) {
     this.cluster = cluster;
     this.log = log;
     this.hasBackup = hasBackup;
@@ -89,9 +93,14 @@ final class DatabaseSurvey {
 
   /** Throws if the database of a local node is unreachable. Deletes scratchDirectory. */
   static Result run(
-      LocalCluster cluster, SurvivingLog log, boolean hasBackup, Path scratchDirectory, LiveSurvey.Options liveOptions)
+      LocalCluster cluster,
+      SurvivingLog log,
+      boolean hasBackup,
+      Path scratchDirectory,
+      LiveSurvey.Options liveOptions)
       throws IOException {
-    DatabaseSurvey survey = new DatabaseSurvey(cluster, log, hasBackup, scratchDirectory, liveOptions);
+    DatabaseSurvey survey =
+        new DatabaseSurvey(cluster, log, hasBackup, scratchDirectory, liveOptions);
     try {
       for (Shard shard : cluster.getConfig().federation().getShards()) {
         if (!shard.source().readOnly()) {

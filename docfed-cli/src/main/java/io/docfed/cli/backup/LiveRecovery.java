@@ -1,26 +1,28 @@
 package io.docfed.cli.backup;
 
-import io.docfed.source.node.recovery.AmendmentIds;
-import io.docfed.source.wire.AmendmentRecord;
-import io.docfed.cli.node.ClusterConfig;
+import static java.util.Objects.requireNonNull;
+
+import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
+import io.docfed.cli.io.Progress;
+import io.docfed.cli.node.ClusterConfig;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
-import io.docfed.model.Deadline;
-import java.time.Duration;
-import io.docfed.model.catalog.Federation;
-import java.io.IOException;
-import java.util.List;
 import io.docfed.mediator.live.LiveSourceStatus;
-import io.docfed.cli.cluster.LocalCluster;
-import io.docfed.source.wire.OwnerCall;
-import io.docfed.cli.io.Progress;
-import io.docfed.source.client.RemoteSources;
-import java.util.Set;
+import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
-import static java.util.Objects.requireNonNull;
+import io.docfed.source.client.RemoteSources;
+import io.docfed.source.node.recovery.AmendmentIds;
+import io.docfed.source.wire.AmendmentRecord;
+import io.docfed.source.wire.OwnerCall;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
 /** Makes the mirrors follow their databases as they stand, while the commit log runs. */
 final class LiveRecovery {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -34,7 +36,8 @@ final class LiveRecovery {
   static boolean hasLocalNode(LocalCluster cluster, Source source) {
     return cluster.getLocalNodes().stream()
         .filter(cluster.getConfig().getNodes(Topology.Role.SOURCE)::contains)
-        .anyMatch(node -> RestoreTargets.getShard(cluster.getConfig(), node).source().equals(source));
+        .anyMatch(
+            node -> RestoreTargets.getShard(cluster.getConfig(), node).source().equals(source));
   }
 
   /**

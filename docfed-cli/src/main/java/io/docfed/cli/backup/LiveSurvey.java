@@ -1,27 +1,29 @@
 package io.docfed.cli.backup;
 
-import io.docfed.source.wire.AmendmentRecord;
-import java.util.ArrayList;
-import io.docfed.capture.amendment.AttemptResolver;
-import io.docfed.source.capture.CaptureProvider;
-import java.util.Collection;
-import io.docfed.model.catalog.Federation;
-import java.util.LinkedHashMap;
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
-import io.docfed.source.node.recovery.LiveAgreementCheck;
-import java.util.Map;
 import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
-import io.docfed.source.capture.OwnerWriter;
-import io.docfed.capture.amendment.RecoveryRecords;
-import java.util.Set;
 import com.google.common.collect.Sets;
+import io.docfed.capture.amendment.AttemptResolver;
+import io.docfed.capture.amendment.RecoveryRecords;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.source.capture.CaptureProvider;
+import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.node.recovery.LiveAgreementCheck;
 import io.docfed.source.node.recovery.SurvivingDatabase;
 import io.docfed.source.node.recovery.SurvivingLog;
-import static java.util.Objects.requireNonNull;
+import io.docfed.source.wire.AmendmentRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** The part of a {@link DatabaseSurvey} that concerns the live sources with amendments. */
 final class LiveSurvey implements AutoCloseable {
   /** What becomes of a prepared transaction whose outcome only the lost log knew. */
@@ -86,7 +88,8 @@ final class LiveSurvey implements AutoCloseable {
   /** Call it once, after all databases have been added. */
   List<LiveAgreementCheck.MissingParts> compareDatabases() {
     Map<String, List<String>> undecidedBySource = new LinkedHashMap<>();
-    writersBySource.forEach((name, writer) -> undecidedBySource.put(name, commitProven(name, writer)));
+    writersBySource.forEach(
+        (name, writer) -> undecidedBySource.put(name, commitProven(name, writer)));
     undecidedBySource.forEach(this::applyDecision);
     for (String name : writersBySource.keySet()) {
       findings.add(

@@ -1,9 +1,5 @@
 package io.docfed.cli.backup;
 
-import io.docfed.source.wire.AmendmentRecord;
-import io.docfed.model.io.ByteReader;
-import io.docfed.model.io.Codecs;
-import java.nio.file.StandardOpenOption;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
@@ -13,12 +9,16 @@ import io.docfed.cli.node.NodeDirectory;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.io.ByteReader;
+import io.docfed.model.io.Codecs;
 import io.docfed.rpc.Topology;
 import io.docfed.source.node.rebaseline.Rebaseline;
+import io.docfed.source.wire.AmendmentRecord;
 import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -57,7 +57,11 @@ final class PendingRecovery {
     }
   }
 
-  void save(List<NodeConfig> rebaselinedNodes, List<NodeConfig> otherReplicas, List<AmendmentRecord> liveAmendments) throws IOException {
+  void save(
+      List<NodeConfig> rebaselinedNodes,
+      List<NodeConfig> otherReplicas,
+      List<AmendmentRecord> liveAmendments)
+      throws IOException {
     Files.write(
         getAmendmentFile(),
         Codecs.encode(output -> Codecs.writeList(output, liveAmendments, AmendmentRecord::write)),

@@ -1,6 +1,5 @@
 package io.docfed.cli.backup;
 
-import io.docfed.commitlog.Decision;
 import com.google.common.collect.Iterables;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;

@@ -249,7 +249,12 @@ public final class LocalCluster implements AutoCloseable {
           throw processes.createExitError(other.getName());
         }
       }
-      if (status.code() == Code.ID_CONFLICT) {
+      // A conflict with a mirror ends shortly after that has caught up with its database.
+      if (status.code() == Code.ID_CONFLICT
+          && (config.federation().listLiveSources().isEmpty()
+              || mismatchDeadlines
+                  .computeIfAbsent(node, _ -> Deadline.after(MISMATCH_TIMEOUT))
+                  .isExpired())) {
         throw new CommandException(
             "node %s cannot become ready: %s. `docfed config check --values` lists all such conflicts"
                 .formatted(node.getName(), status.detail()));

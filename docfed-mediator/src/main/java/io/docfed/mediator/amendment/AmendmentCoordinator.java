@@ -12,6 +12,7 @@ import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.admission.TemporaryDiskBudget;
 import io.docfed.mediator.admission.Ticket;
 import io.docfed.mediator.io.SpooledOutput;
+import io.docfed.mediator.live.DocumentLookup;
 import io.docfed.mediator.live.LiveSources;
 import io.docfed.mediator.read.DefinitionChanges;
 import io.docfed.mediator.read.QueryContext;
@@ -84,15 +85,22 @@ public final class AmendmentCoordinator implements AmendmentService {
       ShardWriter shards,
       CommitLog log,
       Peers peers,
-      LocationHint hint) {
-    this(federation, sources, new AmendmentWriter.Durable(shards, log), log, peers, hint);
+      LocationHint hint,
+      DocumentLookup lookup) {
+    this(federation, sources, new AmendmentWriter.Durable(shards, log), log, peers, hint, lookup);
   }
 
   /** Returns a service that reads and validates as usual, but only pretends to write. */
   public static AmendmentService createDryRun(
       Federation federation, SourceClient sources, CommitLog log, LocationHint hint) {
     return new AmendmentCoordinator(
-        federation, sources, new AmendmentWriter.DryRun(), log, Peers.NONE, hint);
+        federation,
+        sources,
+        new AmendmentWriter.DryRun(),
+        log,
+        Peers.NONE,
+        hint,
+        DocumentLookup.NONE);
   }
 
   private AmendmentCoordinator(
@@ -101,7 +109,8 @@ public final class AmendmentCoordinator implements AmendmentService {
       AmendmentWriter writer,
       CommitLog log,
       Peers peers,
-      LocationHint hint) {
+      LocationHint hint,
+      DocumentLookup lookup) {
     schema = federation.getSchema();
     this.log = log;
     ChangeRouter router = new ChangeRouter(federation);
@@ -117,7 +126,8 @@ public final class AmendmentCoordinator implements AmendmentService {
             new UnusedIds(federation, sources),
             new LargeWritePermits(),
             new TemporaryDiskBudget(TEMPORARY_DISK_BYTES),
-            new EarlierFederations(log));
+            new EarlierFederations(log),
+            lookup);
     resends = new ResendCheck(log, context.earlierFederations());
     documents = new DocumentParser(federation);
     bodies = new RequestBodies(context.diskBudget());

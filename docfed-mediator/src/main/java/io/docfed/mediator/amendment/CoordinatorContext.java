@@ -2,6 +2,8 @@ package io.docfed.mediator.amendment;
 
 import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.admission.TemporaryDiskBudget;
+import io.docfed.mediator.live.DocumentLookup;
+import io.docfed.mediator.live.InvalidRowException;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.change.Snapshot;
@@ -22,7 +24,8 @@ record CoordinatorContext(
     UnusedIds unusedIds,
     LargeWritePermits uploadPermits,
     TemporaryDiskBudget diskBudget,
-    EarlierFederations earlierFederations) {
+    EarlierFederations earlierFederations,
+    DocumentLookup lookup) {
   /** A drop is how an officer gives up an id that a live partition has inserted too. */
   CoordinatorContext forDrop() {
     return new CoordinatorContext(
@@ -36,7 +39,8 @@ record CoordinatorContext(
         unusedIds,
         uploadPermits,
         diskBudget,
-        earlierFederations);
+        earlierFederations,
+        lookup);
   }
 
   /** Returns a reader that prefetches nothing. */
@@ -64,8 +68,25 @@ record CoordinatorContext(
         VersionFloor.find(log, log.getKnownPosition().number()));
   }
 
-  /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */
+  /** An invalid row of a live source fails a hidden id only if it also fails an absent one. */
   DocumentDraft readDraft(SourceReader reader, PolicyGuard guard) {
+    DocumentDraft draft;
+    try {
+      draft = readDraftUniformly(reader, guard);
+    } catch (InvalidRowException e) {
+      if (!guard.hasRowFilter() || lookup.isVisible(reader.getId(), guard.getPolicy())) {
+        throw e;
+      }
+      return createDraft(reader, null).withoutFilterValues(guard);
+    }
+    if (guard.hasRowFilter() && !draft.isVisible(guard) && lookup.hasInvalidRows()) {
+      var _ = lookup.isVisible(reader.getId(), guard.getPolicy());
+    }
+    return draft;
+  }
+
+  /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */
+  private DocumentDraft readDraftUniformly(SourceReader reader, PolicyGuard guard) {
     boolean isVisible = false;
     try {
       DocumentDraft draft = readDraft(reader);

@@ -166,6 +166,13 @@ final class DocumentDraft {
                         .anyMatch(values -> guard.permits(id, values.applyTo(header))));
   }
 
+  /** Makes a draft without a header invisible to the guard, without reading any source. */
+  @CanIgnoreReturnValue
+  DocumentDraft withoutFilterValues(PolicyGuard guard) {
+    filterValuesByGuard.put(guard, List.of());
+    return this;
+  }
+
   /** Throws unless exactly one document has the id. A hidden one counts as absent. */
   void checkExists(PolicyGuard guard) {
     if (!isVisible(guard)) {

@@ -1,8 +1,5 @@
 package io.docfed.mediator.amendment;
 
-import io.docfed.source.wire.AmendmentRecord;
-import java.util.HexFormat;
-import java.security.SecureRandom;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -21,12 +18,15 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import io.docfed.source.wire.AmendmentRecord;
 import io.docfed.source.wire.OwnerCall;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,7 +35,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -195,7 +194,9 @@ final class LiveAttempt implements AutoCloseable {
    * @param changesByMember for each amendment of the batch, its rows at each live source
    */
   Map<Source, OwnerCall.StoredChanges> prepare(
-      List<Map<Source, List<RowChange>>> changesByMember, List<AmendmentRecord> records, List<Source> barrierSources) {
+      List<Map<Source, List<RowChange>>> changesByMember,
+      List<AmendmentRecord> records,
+      List<Source> barrierSources) {
     renewLocksIfOld();
     Set<Source> sources = new LinkedHashSet<>(lockedRows.keySet());
     changesByMember.forEach(changes -> sources.addAll(changes.keySet()));

@@ -1,11 +1,7 @@
 package io.docfed.mediator.amendment;
 
-import io.docfed.source.wire.AmendmentRecord;
-import io.docfed.model.id.DocumentId;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import java.util.Set;
-import io.docfed.model.change.Snapshot;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ShardChange;
@@ -16,13 +12,17 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.RowSelection;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.wire.AmendmentRecord;
 import io.docfed.source.wire.OwnerCall;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The rows that the amendments of one batch change in live sources. */
 final class LiveChanges {
@@ -84,7 +84,8 @@ final class LiveChanges {
    */
   List<AmendmentBatch.Member> prepare(
       LiveAttempt attempt, List<AmendmentBatch.Member> members, List<Source> barrierSources) {
-    Map<Source, OwnerCall.StoredChanges> results = attempt.prepare(changesByMember, listRecords(members), barrierSources);
+    Map<Source, OwnerCall.StoredChanges> results =
+        attempt.prepare(changesByMember, listRecords(members), barrierSources);
     if (members.size() > 1
         && results.values().stream().anyMatch(OwnerCall.StoredChanges::hasOtherValues)) {
       throw new BatchMismatchException();

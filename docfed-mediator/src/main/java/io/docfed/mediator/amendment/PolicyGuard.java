@@ -47,6 +47,10 @@ final class PolicyGuard {
     return filterFields;
   }
 
+  AccessPolicy getPolicy() {
+    return policy;
+  }
+
   DocumentAccess getAccess() {
     return access;
   }

@@ -53,7 +53,7 @@ final class InvalidRowCheck {
   }
 
   static DocfedException createError(InvalidRow row) {
-    return new DocfedException(ErrorCode.SOURCE_ERROR, row.problem());
+    return new InvalidRowException(row);
   }
 
   static void checkAllAreListed(Source source, MirrorCondition condition) {

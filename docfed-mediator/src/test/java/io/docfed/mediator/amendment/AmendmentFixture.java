@@ -12,6 +12,7 @@ import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.admission.AdmissionLimits;
+import io.docfed.mediator.live.DocumentLookup;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -118,7 +119,8 @@ abstract class AmendmentFixture {
             ShardWriter.class, (_, method, arguments) -> callShardWriter(method, arguments)),
         Reflection.newProxy(CommitLog.class, (_, method, arguments) -> callLog(method, arguments)),
         peers,
-        (_, _) -> hintedLocation);
+        (_, _) -> hintedLocation,
+        DocumentLookup.NONE);
   }
 
   private Object callShardWriter(Method method, Object[] arguments) throws Throwable {

@@ -3,6 +3,7 @@ package io.docfed.mediator.amendment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.live.DocumentLookup;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.id.DocumentId;
@@ -52,7 +53,13 @@ class ForwarderTest extends AmendmentFixture {
     federation.getSources().forEach(source -> cutOff.unreachable.add(source.name()));
     Routes routes = new Routes();
     new AmendmentCoordinator(
-            federation, cutOff, cutOff, log, AmendmentCoordinator.Peers.NONE, (_, _) -> null)
+            federation,
+            cutOff,
+            cutOff,
+            log,
+            AmendmentCoordinator.Peers.NONE,
+            (_, _) -> null,
+            DocumentLookup.NONE)
         .addRoutes(routes, admission);
     commit(ORDER);
     Topology.Node node = createOwnerNode();

@@ -1,23 +1,25 @@
 package io.docfed.source.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.docfed.commitlog.AmendmentInfo;
-import java.util.Base64;
+import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
-import io.docfed.model.id.DocumentId;
-import io.docfed.model.catalog.Federation;
-import com.google.common.hash.Hashing;
-import java.util.HexFormat;
 import io.docfed.source.capture.LedgerEntry;
-import java.util.List;
 import io.docfed.source.capture.OwnerWriter;
-import java.util.function.Predicate;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
-import io.docfed.model.catalog.Source;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.TreeSet;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+
 /**
  * What a database keeps of an amendment that has changed it, for a recovery without the commit log.
  * A live source has it in its ledger. See journal/recovery-from-databases.md.
@@ -59,7 +61,8 @@ public record AmendmentRecord(
         !page.isEmpty();
         page = writer.readRecords(page.getLast().name())) {
       for (LedgerEntry entry : page) {
-        if (!continuesAfter.test(read(new ByteReader(Base64.getDecoder().decode(entry.detail()))))) {
+        if (!continuesAfter.test(
+            read(new ByteReader(Base64.getDecoder().decode(entry.detail()))))) {
           return;
         }
       }

@@ -90,7 +90,11 @@ public sealed interface OwnerCall<R> {
    * @param needsEarlierLocks whether to fail if the attempt's locks have expired
    * @param records one for each amendment that changes the source
    */
-  record Prepare(String attemptId, List<DocumentChange> changes, boolean needsEarlierLocks, List<AmendmentRecord> records)
+  record Prepare(
+      String attemptId,
+      List<DocumentChange> changes,
+      boolean needsEarlierLocks,
+      List<AmendmentRecord> records)
       implements OwnerCall<StoredChanges> {
     @Override
     public void write(ByteWriter output) {

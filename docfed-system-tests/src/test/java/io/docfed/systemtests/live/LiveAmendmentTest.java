@@ -191,6 +191,33 @@ class LiveAmendmentTest {
     assertThat(readOrder(3).path("total").asInt()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"region = 'N', 404", "total > 100, 502"})
+  void answersForAHiddenInvalidDocumentAsForAnAbsentOne(String rowFilter, int status)
+      throws Exception {
+    ApiClient officer = client.createUser("officer" + status, "officer", rowFilter);
+    cluster.execute("south", "UPDATE orders SET total = 0.001 WHERE order_id = 1010");
+    try {
+      cluster.queryCurrent("SELECT total FROM orders").requireError(502, "SOURCE_ERROR");
+      for (long id : List.of(1010L, 1999L)) {
+        String body = "{\"type\": \"orders\", \"id\": %d, \"set\": {\"remark\": \"x\"}}";
+        assertThat(
+                List.of(
+                    officer.getDocument("orders", id),
+                    officer.sendGet("/v1/documents/orders/" + id + "/history"),
+                    officer.sendPost("/v1/amendment-previews", body.formatted(id)),
+                    officer.sendAmendment("orders", id, Json.parse("{\"drop\": true}"))))
+            .as("the statuses for id %d", id)
+            .extracting(ApiResponse::status)
+            .containsOnly(status);
+      }
+    } finally {
+      cluster.execute("south", "UPDATE orders SET total = 1 WHERE order_id = 1010");
+    }
+  }
+
   @Test
   void seesTheOwnersCommitsThatTheMirrorLacks() throws Exception {
     for (long id = 1301; id <= 1305; id++) {

@@ -1,21 +1,23 @@
 package io.docfed.systemtests.live;
 
-import org.junit.jupiter.api.AfterEach;
-import io.docfed.source.wire.AmendmentRecord;
-import org.junit.jupiter.api.AutoClose;
-import io.docfed.systemtests.fixture.Commands;
-import java.util.function.Function;
-import java.io.IOException;
-import io.docfed.systemtests.fixture.Json;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.io.MoreFiles;
+import io.docfed.source.wire.AmendmentRecord;
+import io.docfed.systemtests.fixture.Commands;
+import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.ProcessCluster;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import com.google.common.io.MoreFiles;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.docfed.systemtests.fixture.ProcessCluster;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** {@code docfed recover} with a live source, a managed database and an embedded source. */
 class LiveLogLossTest {
   private static final String FEDERATION =

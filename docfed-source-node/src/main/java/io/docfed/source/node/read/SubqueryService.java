@@ -1,6 +1,5 @@
 package io.docfed.source.node.read;
 
-import io.docfed.source.client.StatusReason;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -18,6 +17,7 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.QueryId;
 import io.docfed.rpc.ServerCall;
+import io.docfed.source.client.StatusReason;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.source.node.apply.PendingCommits;
 import io.docfed.source.node.apply.PendingCommits.RetainedChanges;

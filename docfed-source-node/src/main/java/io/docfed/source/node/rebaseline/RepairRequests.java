@@ -110,7 +110,7 @@ final class RepairRequests {
       create = requests.getFirst().putObject("create");
       putOtherHeaderParts(create);
       putValues(create, header);
-    } else if (header != null && !header.fields().isEmpty()) {
+    } else if (header != null && !listSettableFields(header).isEmpty()) {
       putValues(update.putObject("set"), header);
     }
     for (RowDifference item : differences) {
@@ -128,6 +128,9 @@ final class RepairRequests {
   private void addItem(RowDifference item, @Nullable ObjectNode create, ObjectNode update) {
     String name = item.fragment().name();
     RawValue key = new RawValue(item.formatKey());
+    if (item.kind() == RowDifference.Kind.CHANGED && listSettableFields(item).isEmpty()) {
+      return;
+    }
     if (item.kind() != RowDifference.Kind.UNDELETED) {
       ObjectNode collections = create != null ? create : update.withObjectProperty("upsert");
       putValues(
@@ -154,8 +157,10 @@ final class RepairRequests {
                             putValues(
                                 create,
                                 row,
-                                LoggedDocument.listComparedFields(
-                                    other.source().getView(header)))));
+                                omitComputedFields(
+                                    other.source(),
+                                    LoggedDocument.listComparedFields(
+                                        other.source().getView(header))))));
   }
 
   private Stream<Shard> streamOtherShards() {
@@ -176,8 +181,19 @@ final class RepairRequests {
             new RawValue(JsonValues.formatStoredValue(schema.identityType(), id.getStoredValue())));
   }
 
-  private static void putValues(ObjectNode target, RowDifference difference) {
-    putValues(target, Objects.requireNonNull(difference.logged()), difference.fields());
+  private List<Field> listSettableFields(RowDifference difference) {
+    return omitComputedFields(shard.source(), difference.fields());
+  }
+
+  /** An amendment cannot set them, and the database computes them again. */
+  private static List<Field> omitComputedFields(Source source, List<Field> fields) {
+    return fields.stream()
+        .filter(field -> !source.listComputedFields(field.fragmentIndex()).contains(field))
+        .toList();
+  }
+
+  private void putValues(ObjectNode target, RowDifference difference) {
+    putValues(target, Objects.requireNonNull(difference.logged()), listSettableFields(difference));
   }
 
   private static void putValues(ObjectNode target, Row row, List<Field> fields) {

@@ -1,10 +1,6 @@
 package io.docfed.source.node.recovery;
 
-import io.docfed.source.wire.AmendmentRecord;
-import io.docfed.model.io.Codecs;
-import java.util.function.Consumer;
 import com.google.common.collect.Lists;
-import java.util.Set;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Futures;
@@ -20,17 +16,21 @@ import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.source.wire.AmendmentRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * The ids of the amendments that an external database holds, in its journal. A log that has lost

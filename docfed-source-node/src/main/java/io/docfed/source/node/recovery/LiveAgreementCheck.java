@@ -1,20 +1,21 @@
 package io.docfed.source.node.recovery;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import io.docfed.commitlog.AmendmentBatch;
+import io.docfed.model.id.DocumentId;
 import io.docfed.source.wire.AmendmentRecord;
 import java.util.Collection;
 import java.util.Collections;
-import io.docfed.model.id.DocumentId;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import com.google.common.collect.Sets;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import com.google.common.collect.Table;
-import com.google.common.collect.TreeBasedTable;
+
 /**
  * Finds the amendments of live sources that only some of their sources hold. A live database
  * commits documents in any order and knows no commit numbers, so unlike {@link AgreementCheck} this
@@ -59,7 +60,8 @@ public final class LiveAgreementCheck {
    */
   public Set<String> addCommittedAttempts(String sourceName, Collection<String> attemptIds) {
     Set<String> committedIds = new HashSet<>();
-    for (HeldAmendment held : attemptIds.isEmpty() ? List.<HeldAmendment>of() : amendmentsById.values()) {
+    for (HeldAmendment held :
+        attemptIds.isEmpty() ? List.<HeldAmendment>of() : amendmentsById.values()) {
       if (held.amendment().sourceNames().contains(sourceName)
           && !held.holderNames().contains(sourceName)) {
         String prefix = AmendmentRecord.formatAttemptPrefix(held.amendment().info().amendmentId());
@@ -91,7 +93,8 @@ public final class LiveAgreementCheck {
     return idsBySources.cellSet().stream()
         .map(
             cell ->
-                new MissingParts(cell.getRowKey(), cell.getColumnKey(), List.copyOf(cell.getValue())))
+                new MissingParts(
+                    cell.getRowKey(), cell.getColumnKey(), List.copyOf(cell.getValue())))
         .toList();
   }
 

@@ -1,11 +1,8 @@
 package io.docfed.source.node.recovery;
 
-import io.docfed.source.wire.AmendmentRecord;
-import java.util.function.Consumer;
-import io.docfed.model.catalog.Federation;
-import java.util.Set;
 import com.google.common.collect.Sets;
 import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.IdList;
@@ -19,8 +16,11 @@ import io.docfed.source.node.baseline.Adoption;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.StoreProvider;
+import io.docfed.source.wire.AmendmentRecord;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** The open store of a stopped node, for reading which commits it holds. */
 public final class SurvivingDatabase implements AutoCloseable {

@@ -73,7 +73,9 @@ public record LedgerTable(TableName name) {
   private List<LedgerEntry> selectEntries(MysqlConnection connection, String condition)
       throws IOException {
     return exists(connection)
-        ? connection.queryRows("SELECT name, detail FROM %s WHERE %s".formatted(name, condition)).stream()
+        ? connection
+            .queryRows("SELECT name, detail FROM %s WHERE %s".formatted(name, condition))
+            .stream()
             .map(row -> new LedgerEntry(row.getText(0), row.getText(1)))
             .toList()
         : List.of();

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The connections and the prepared transactions of one source's amendments. */
 final class PostgresOwnerWriter implements OwnerWriter {
   private static final String UNDEFINED_OBJECT = "42704";
+  private static final String IDLE_TRANSACTION_TIMEOUT = "25P03";
   static final String FEATURE_NOT_SUPPORTED = "0A000";
 
   /** A lock timeout, a deadlock, and the limit of max_prepared_transactions. */
@@ -211,7 +212,8 @@ final class PostgresOwnerWriter implements OwnerWriter {
     // The other connections and the tables may be affected too.
     reset();
     // After DDL, a cached plan fails with this state, and a new connection succeeds.
-    return state.equals(FEATURE_NOT_SUPPORTED)
+    // So does one after the server has ended the session of a paused node.
+    return state.equals(FEATURE_NOT_SUPPORTED) || state.equals(IDLE_TRANSACTION_TIMEOUT)
         ? new DocfedException(ErrorCode.OVERLOADED, translated.getMessage())
         : translated;
   }

@@ -1,0 +1,14 @@
+package io.docfed.mediator.live;
+
+import io.docfed.commitlog.capture.InvalidRow;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+
+/** A read needs a row that its mirror lacks. The user may not be entitled to know of that row. */
+public final class InvalidRowException extends DocfedException {
+  private static final long serialVersionUID = 1;
+
+  InvalidRowException(InvalidRow row) {
+    super(ErrorCode.SOURCE_ERROR, row.problem());
+  }
+}
