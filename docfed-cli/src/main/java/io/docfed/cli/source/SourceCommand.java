@@ -48,7 +48,13 @@ public final class SourceCommand {
               names = "--table",
               paramLabel = "NAME",
               description = "The header's table. Default: the likeliest, by its keys and columns.")
-          @Nullable String table)
+          @Nullable String table,
+      @Option(
+              names = "--identity",
+              paramLabel = "COLUMN",
+              description =
+                  "The header's unique column that identifies a document. Default: its primary key.")
+          @Nullable String identity)
       throws IOException {
     boolean isMysql = MysqlInspector.acceptsUrl(url);
     String variable = isMysql ? MYSQL_VARIABLE : POSTGRES_VARIABLE;
@@ -67,10 +73,11 @@ public final class SourceCommand {
     } else if (password != null) {
       options.put("password_env", variable);
     }
+    FederationDrafter.Choice choice = new FederationDrafter.Choice(table, identity);
     FederationDrafter.Draft draft =
         isMysql
-            ? MysqlInspector.inspect(url, user, password, table, options)
-            : DatabaseInspector.inspect(new Endpoint(url, user, password), table, options);
+            ? MysqlInspector.inspect(url, user, password, choice, options)
+            : DatabaseInspector.inspect(new Endpoint(url, user, password), choice, options);
     draft.notes().forEach(note -> System.out.println("# " + note.replaceAll("\\R", " ")));
     System.out.print(
         YAMLMapper.builder()

@@ -4,6 +4,8 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.DataType;
@@ -37,6 +39,27 @@ public final class FederationDrafter {
    */
   public record Draft(Map<String, Object> federation, List<String> notes) {}
 
+  /** The header's table and identity column. For null, the drafter takes the likeliest. */
+  public record Choice(@Nullable String tableName, @Nullable String identityName) {
+    public static final Choice NONE = new Choice(null, null);
+  }
+
+  /**
+   * How a table refers to the header.
+   *
+   * @param columns the header's column for each of the table's
+   * @param isJoin false if the only column holds the identity
+   * @param foreignKeyColumns all columns of the foreign key, if there is one
+   */
+  private record Reference(
+      Map<String, String> columns, boolean isJoin, List<String> foreignKeyColumns) {
+    String getFirstColumn() {
+      return columns.keySet().iterator().next();
+    }
+  }
+
+  private record Items(Reference reference, InspectedColumn key) {}
+
   private record Header(InspectedTable table, InspectedColumn identity) {}
 
   private final InspectedDatabase database;
@@ -57,36 +80,34 @@ public final class FederationDrafter {
   /**
    * Returns a draft with one source.
    *
-   * @param headerName the header's table, or null for the likeliest
    * @param storeOptions how the source reaches the database
    */
   public static Draft createDraft(
-      InspectedDatabase database, @Nullable String headerName, Map<String, Object> storeOptions) {
-    return new FederationDrafter(database).draftFederation(headerName, storeOptions);
+      InspectedDatabase database, Choice choice, Map<String, Object> storeOptions) {
+    return new FederationDrafter(database).draftFederation(choice, storeOptions);
   }
 
-  private Draft draftFederation(@Nullable String requestedName, Map<String, Object> storeOptions) {
+  private Draft draftFederation(Choice choice, Map<String, Object> storeOptions) {
     List<InspectedTable> tables = database.listTables();
-    Header chosen = chooseHeader(tables, requestedName);
+    Header chosen = chooseHeader(tables, choice);
     InspectedTable header = chosen.table();
     InspectedColumn identity = chosen.identity();
     String documentName = toGlobalName(header.name());
     identityName = toGlobalName(identity.name());
-    Map<String, String> fields = draftFragment(documentName, header, identity.name(), null);
+    Map<String, String> fields =
+        draftFragment(
+            documentName,
+            header,
+            new Reference(Map.of(identity.name(), identity.name()), false, List.of()),
+            null);
     Set<String> usedNames = new HashSet<>(fields.keySet());
     usedNames.addAll(List.of(documentName, identityName));
     Map<String, Object> collections = new LinkedHashMap<>();
     for (InspectedTable table : tables) {
-      UniqueKey key = table.name().equals(header.name()) ? null : findItemKey(table, chosen);
-      if (key != null) {
+      Items items = table.name().equals(header.name()) ? null : findItems(table, chosen);
+      if (items != null) {
         String name = reserveName(toGlobalName(table.name()), usedNames);
-        collections.put(
-            name,
-            draftFragment(
-                name,
-                table,
-                key.columnNames().getFirst(),
-                table.getColumn(key.columnNames().getLast())));
+        collections.put(name, draftFragment(name, table, items.reference(), items.key()));
       }
     }
 
@@ -131,7 +152,8 @@ public final class FederationDrafter {
         notes);
   }
 
-  private Header chooseHeader(List<InspectedTable> tables, @Nullable String requestedName) {
+  private Header chooseHeader(List<InspectedTable> tables, Choice choice) {
+    String requestedName = choice.tableName();
     List<InspectedTable> candidates =
         HeaderRanking.rankTables(tables).stream().filter(FederationDrafter::hasFields).toList();
     List<String> names = new ArrayList<>(Lists.transform(candidates, InspectedTable::name));
@@ -139,8 +161,17 @@ public final class FederationDrafter {
       if (requestedName != null && !requestedName.equals(table.name())) {
         continue;
       }
-      UniqueKey key = findUniqueKey(table, table.listIdentities());
-      names.remove(table.name());
+      List<UniqueKey> identities =
+          table.listIdentities().stream()
+              .filter(
+                  key ->
+                      choice.identityName() == null
+                          || key.columnNames().contains(choice.identityName()))
+              .toList();
+      UniqueKey key = findUniqueKey(table, identities);
+      if (!identities.isEmpty()) {
+        names.remove(table.name());
+      }
       if (key != null) {
         if (requestedName == null && !names.isEmpty()) {
           notes.add(
@@ -153,8 +184,13 @@ public final class FederationDrafter {
     }
     throw new DocfedException(
         ErrorCode.INVALID_REQUEST,
-        "the header needs a table with a unique integer, text or uuid column, and one more column; those are "
-            + names);
+        "the header needs a table with a unique integer, text or uuid column%s, and one more column; those are %s"
+            .formatted(
+                choice.identityName() == null ? "" : " named " + choice.identityName(),
+                choice.identityName() == null
+                    ? names
+                    : Lists.transform(
+                        candidates, table -> table.name() + " " + table.listIdentityNames())));
   }
 
   private static boolean hasFields(InspectedTable table) {
@@ -186,61 +222,88 @@ public final class FederationDrafter {
     return null;
   }
 
-  /** Returns the reference to the document and the item's key, or null if the table is left out. */
-  private @Nullable UniqueKey findItemKey(InspectedTable table, Header header) {
-    String identity = header.identity().name();
+  /** Returns null if the table is left out. */
+  private @Nullable Items findItems(InspectedTable table, Header header) {
     String headerName = header.table().sqlName();
-    List<ForeignKey> foreignKeys = table.listForeignKeysTo(header.table());
-    List<ForeignKey> references =
-        foreignKeys.stream().filter(key -> key.targetColumnNames().contains(identity)).toList();
     if (HeaderRanking.isAuditTable(table)) {
       return omitTable(table, "it seems to be an audit table");
     }
-    if (references.isEmpty() && !foreignKeys.isEmpty()) {
+    List<Reference> references = listReferences(table, header);
+    Reference reference =
+        references.isEmpty() ? findNamesake(table, header) : references.getFirst();
+    if (reference != null && reference.isJoin() && !database.supportsJoins()) {
       return omitTable(
           table,
           "it refers to %s.%s, and the identity is %s"
               .formatted(
-                  headerName, foreignKeys.getFirst().targetColumnNames().getFirst(), identity));
+                  headerName,
+                  reference.columns().get(reference.getFirstColumn()),
+                  header.identity().name()));
     }
-    List<String> candidates =
-        references.stream()
-            .map(key -> key.columnNames().get(key.targetColumnNames().indexOf(identity)))
-            .distinct()
-            .toList();
-    String reference = candidates.isEmpty() ? identity : candidates.getFirst();
-    // Without a foreign key, a unique column of the identity's name is the table's own id.
-    boolean isOwnId =
-        candidates.isEmpty()
-            && table.keys().stream()
-                .anyMatch(key -> key.isEnforced() && key.columnNames().equals(List.of(reference)));
     UniqueKey key =
-        isOwnId || !table.columns().containsKey(reference)
+        reference == null
             ? null
             : findUniqueKey(
                 table,
                 table
-                    .listItemKeys(
-                        reference,
-                        references.isEmpty() ? List.of() : references.getFirst().columnNames())
+                    .listItemKeys(reference.getFirstColumn(), reference.foreignKeyColumns())
                     .stream()
                     .filter(
                         pair ->
                             table.getColumn(pair.columnNames().getLast()).usage()
                                 == InspectedColumn.Usage.ITEM_KEY)
                     .toList());
-    if (key == null) {
+    if (reference == null || key == null) {
       return omitTable(table, "it has no reference to " + headerName + " with a key for its items");
     }
-    if (candidates.size() != 1) {
+    long referenceCount = references.stream().map(Reference::getFirstColumn).distinct().count();
+    if (referenceCount != 1) {
       notes.add(
-          "Check that %s.%s is the document's id: the table has %d foreign keys to %s."
-              .formatted(table.name(), reference, candidates.size(), headerName));
+          "Check that %s.%s refers to the document: the table has %d foreign keys to %s."
+              .formatted(table.name(), reference.getFirstColumn(), referenceCount, headerName));
     }
-    return key;
+    if (reference.isJoin()) {
+      notes.add(
+          "Table %s lacks the identity, so it has a join, which a managed source refuses."
+              .formatted(table.name()));
+    }
+    return new Items(reference, table.getColumn(key.columnNames().getLast()));
   }
 
-  private @Nullable UniqueKey omitTable(InspectedTable table, String reason) {
+  /** Returns the foreign keys to the identity, or else those to another key of the header. */
+  private static List<Reference> listReferences(InspectedTable table, Header header) {
+    String identity = header.identity().name();
+    List<Reference> direct = new ArrayList<>();
+    List<Reference> joins = new ArrayList<>();
+    for (ForeignKey key : table.listForeignKeysTo(header.table())) {
+      Map<String, String> columns = new LinkedHashMap<>();
+      Streams.forEachPair(
+          key.columnNames().stream(), key.targetColumnNames().stream(), columns::put);
+      if (columns.containsValue(identity)) {
+        direct.add(
+            new Reference(Maps.filterValues(columns, identity::equals), false, key.columnNames()));
+      } else {
+        joins.add(new Reference(columns, true, key.columnNames()));
+      }
+    }
+    return direct.isEmpty() ? joins : direct;
+  }
+
+  /** Finds a column that is named like the identity or the header's best key, and is not unique. */
+  private static @Nullable Reference findNamesake(InspectedTable table, Header header) {
+    String identity = header.identity().name();
+    return Stream.of(identity, header.table().listIdentityNames().getFirst())
+        .filter(table.columns()::containsKey)
+        .filter(
+            name ->
+                table.keys().stream()
+                    .noneMatch(key -> key.isEnforced() && key.columnNames().equals(List.of(name))))
+        .findFirst()
+        .map(name -> new Reference(Map.of(name, name), !name.equals(identity), List.of()))
+        .orElse(null);
+  }
+
+  private @Nullable Items omitTable(InspectedTable table, String reason) {
     notes.add("Left out table %s: %s.".formatted(table.name(), reason));
     return null;
   }
@@ -256,7 +319,10 @@ public final class FederationDrafter {
 
   /** Returns the type of each field, and records the fragment's mapping and filters. */
   private Map<String, String> draftFragment(
-      String fragmentName, InspectedTable table, String identity, @Nullable InspectedColumn key) {
+      String fragmentName,
+      InspectedTable table,
+      Reference reference,
+      @Nullable InspectedColumn key) {
     String name = table.name();
     Set<String> usedNames = new HashSet<>(Set.of(identityName));
     Map<String, TypeProposal> proposals = database.proposeTypes(table);
@@ -269,7 +335,7 @@ public final class FederationDrafter {
             .toList()) {
       TypeProposal proposal = proposals.get(column.name());
 
-      if (column.name().equals(identity)) {
+      if (reference.columns().containsKey(column.name())) {
         continue;
       }
       if (proposal == null) {
@@ -304,7 +370,14 @@ public final class FederationDrafter {
       }
     }
     mappings.put(
-        fragmentName, ImmutableMap.of("name", name, "identity", identity, "fields", columnNames));
+        fragmentName,
+        ImmutableMap.of(
+            "name",
+            name,
+            reference.isJoin() ? "join" : "identity",
+            reference.isJoin() ? reference.columns() : reference.getFirstColumn(),
+            "fields",
+            columnNames));
     return types;
   }
 

@@ -36,6 +36,11 @@ public interface InspectedDatabase {
   /** Returns the default time zone, unless only the database knows it. */
   Optional<String> readTimeZone();
 
+  /** Returns whether a collection's mapping may have a {@code join} in the drafted mode. */
+  default boolean supportsJoins() {
+    return false;
+  }
+
   /** Returns the further store options that the proposed types need. */
   default Map<String, Object> getStoreOptions() {
     return Map.of();

@@ -54,6 +54,10 @@ public record InspectedTable(
         .toList();
   }
 
+  List<String> listIdentityNames() {
+    return listIdentities().stream().map(key -> key.columnNames().getFirst()).distinct().toList();
+  }
+
   List<ForeignKey> listForeignKeysTo(InspectedTable target) {
     return foreignKeys.stream().filter(key -> key.targetName().equals(target.name)).toList();
   }

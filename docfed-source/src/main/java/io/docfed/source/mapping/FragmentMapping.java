@@ -8,7 +8,9 @@ import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param identity converts the external identity, as a required field with index 0 and no constant
  * @param fields the view's fields in schema order, without {@code _version}
  * @param mayBeAbsent whether name is correct even if no nested document has that property
+ * @param join if not empty, a collection's rows lack the identity, and belong to the header with
+ *     the same values. The keys are their columns, and the values are those of the header
  */
 public record FragmentMapping(
     FragmentView view,
@@ -27,7 +31,8 @@ public record FragmentMapping(
     FieldMapping identity,
     IdMapping ids,
     List<FieldMapping> fields,
-    boolean mayBeAbsent) {
+    boolean mayBeAbsent,
+    Map<String, String> join) {
   /** The {@code _version} of a managed document that the engine has never written. */
   public static final long ADOPTED_VERSION = 1;
 
@@ -36,14 +41,32 @@ public record FragmentMapping(
    * name}, {@code identity} and {@code fields}. Whatever is absent keeps its global name.
    */
   public static List<FragmentMapping> readAll(Schema schema, Source source) {
+    return readAll(schema, source, false);
+  }
+
+  /** Like {@link #readAll(Schema, Source)}, and accepts {@code join} if supportsJoins is true. */
+  public static List<FragmentMapping> readAll(Schema schema, Source source, boolean supportsJoins) {
     StoreOptions mapping =
         StoreOptions.of(source)
             .getMap("mapping")
             .checkKeys(Lists.transform(source.views(), view -> view.fragment().name()));
-    List<FragmentMapping> fragments =
-        source.views().stream()
-            .map(view -> readFragment(schema, source, view, mapping.getMap(view.fragment().name())))
-            .toList();
+    List<FragmentMapping> fragments = new ArrayList<>();
+    for (FragmentView view : source.views()) {
+      StoreOptions entry = mapping.getMap(view.fragment().name());
+      FragmentMapping fragment = readFragment(schema, source, view, entry);
+      if (!entry.listKeys().contains("join")) {
+        fragments.add(fragment);
+      } else if (!supportsJoins) {
+        throw entry.createError(
+            "join",
+            "needs a PostgreSQL source with read_only: true. Any other source finds a document's"
+                + " items, to write or to follow them, by a column that holds the identity");
+      } else if (fragments.isEmpty() || !fragments.getFirst().getFragment().isHeader()) {
+        throw entry.createError("join", "needs a collection whose source also holds the header");
+      } else {
+        fragments.add(fragment.joinHeader(source, fragments.getFirst(), entry));
+      }
+    }
     for (FragmentMapping fragment : fragments) {
       if (!fragment.ids.equals(fragments.getFirst().ids)) {
         throw mapping.createError(
@@ -51,12 +74,12 @@ public record FragmentMapping(
             "needs the same offset or prefix as " + fragments.getFirst().getFragment());
       }
     }
-    return fragments;
+    return List.copyOf(fragments);
   }
 
   private static FragmentMapping readFragment(
       Schema schema, Source source, FragmentView view, StoreOptions entry) {
-    entry.checkKeys(List.of("name", "identity", "fields", "may_be_absent"));
+    entry.checkKeys(List.of("name", "identity", "join", "fields", "may_be_absent"));
     Fragment fragment = view.fragment();
     List<Field> fields =
         view.fields().stream().filter(field -> !field.equals(Schema.VERSION_FIELD)).toList();
@@ -72,7 +95,30 @@ public record FragmentMapping(
         new FieldMapping(source, fragment, identity, identityName.orElse(identity.name())),
         mapsIds ? IdMapping.read(entry.getMap("identity"), identity.type()) : IdMapping.NONE,
         fields.stream().map(field -> new FieldMapping(source, fragment, field, entries)).toList(),
-        entry.getBoolean("may_be_absent", false));
+        entry.getBoolean("may_be_absent", false),
+        Map.of());
+  }
+
+  private FragmentMapping joinHeader(Source source, FragmentMapping header, StoreOptions entry) {
+    if (entry.listKeys().contains("identity")) {
+      throw entry.createError("identity", "must be absent, because join takes it from the header");
+    }
+    if (!entry.isMap("join") || entry.getMap("join").listKeys().isEmpty()) {
+      throw entry.createError(
+          "join", "expected the header's column for each referring column, such as {order_id: id}");
+    }
+    return new FragmentMapping(
+        view,
+        name,
+        new FieldMapping(
+            source,
+            getFragment(),
+            identity.getField(),
+            header.identity.getName() + " of the header"),
+        header.ids,
+        fields,
+        mayBeAbsent,
+        entry.getMap("join").toStringMap());
   }
 
   public Fragment getFragment() {

@@ -67,7 +67,7 @@ public final class MysqlInspector implements InspectedDatabase {
       String url,
       String user,
       @Nullable String password,
-      @Nullable String headerName,
+      FederationDrafter.Choice choice,
       Map<String, Object> storeOptions) {
     Endpoint endpoint = Endpoint.parse(url, user, Objects.requireNonNullElse(password, ""));
     String settings =
@@ -75,7 +75,7 @@ public final class MysqlInspector implements InspectedDatabase {
     try (MysqlConnection connection =
         Sessions.openPrimary(endpoint, settings, Deadline.createUnlimited())) {
       return FederationDrafter.createDraft(
-          new MysqlInspector(endpoint, connection), headerName, storeOptions);
+          new MysqlInspector(endpoint, connection), choice, storeOptions);
     } catch (IOException e) {
       throw translateError(endpoint, e);
     }

@@ -32,7 +32,8 @@ class MysqlInspectorTest {
     TestServer server = TestServer.getShared(product);
     String url = server.getUrl(server.createDatabase(TABLES));
     FederationDrafter.Draft draft =
-        MysqlInspector.inspect(url, "root", null, null, Map.of("url", url, "user", "root"));
+        MysqlInspector.inspect(
+            url, "root", null, FederationDrafter.Choice.NONE, Map.of("url", url, "user", "root"));
     JsonNode file = new ObjectMapper().valueToTree(draft.federation());
     assertThat(file.path("fields").toString().replace("\"", ""))
         .isEqualTo(

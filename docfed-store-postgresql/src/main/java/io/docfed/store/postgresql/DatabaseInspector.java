@@ -78,10 +78,10 @@ public final class DatabaseInspector implements InspectedDatabase {
 
   /** Returns a draft with one read-only source. See {@link FederationDrafter#createDraft}. */
   public static FederationDrafter.Draft inspect(
-      Endpoint endpoint, @Nullable String headerName, Map<String, Object> storeOptions) {
+      Endpoint endpoint, FederationDrafter.Choice choice, Map<String, Object> storeOptions) {
     try (Connection connection = endpoint.withReadOnlyRole().connect()) {
       return FederationDrafter.createDraft(
-          new DatabaseInspector(endpoint, connection), headerName, storeOptions);
+          new DatabaseInspector(endpoint, connection), choice, storeOptions);
     } catch (SQLException e) {
       throw translateError(endpoint, e);
     }
@@ -115,6 +115,11 @@ public final class DatabaseInspector implements InspectedDatabase {
   @Override
   public Map.Entry<String, Object> getMode() {
     return Map.entry("read_only", true);
+  }
+
+  @Override
+  public boolean supportsJoins() {
+    return true;
   }
 
   @Override

@@ -49,6 +49,7 @@ public final class MappedDatabase {
       }
     }
     settings = PostgresSettings.read(schema, new Shard(0, readOnly, 0));
+    var _ = FragmentMapping.readAll(schema, readOnly, false);
   }
 
   public Source getSource() {

@@ -81,7 +81,7 @@ record PostgresSettings(
         Sql.quoteName(options.findString("side_schema").orElse("docfed")),
         createsTables,
         options.getBoolean("override_constraints", false),
-        FragmentMapping.readAll(schema, source));
+        FragmentMapping.readAll(schema, source, source.readOnly()));
   }
 
   Source getSource() {

@@ -11,6 +11,7 @@ import io.docfed.model.subquery.FindResult;
 import io.docfed.model.subquery.Output;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
@@ -186,7 +187,9 @@ final class SelectionQuery {
     boolean needsHeader =
         orderField != null
             || !headerFields.isEmpty()
-            || atoms.stream().anyMatch(atom -> atom.fragment().isHeader());
+            || atoms.stream()
+                .map(atom -> scope.getTable(atom.fragment()))
+                .anyMatch(table -> table.isHeader() || table.getJoin() != null);
     if (needsHeader
         || (atoms.isEmpty()
             && firstTable.listsAllDocuments()
@@ -222,7 +225,9 @@ final class SelectionQuery {
     }
     for (Atom atom : atoms) {
       conditions.add(
-          ownAtoms.contains(atom) ? table.matchFilters("t", atom.filters()) : matchAtom(atom, id));
+          ownAtoms.contains(atom)
+              ? table.matchFilters("t", atom.filters())
+              : matchItems(table, atom));
     }
     StringBuilder outputs = new StringBuilder();
     for (int i = 0; i < headerFields.size(); i++) {
@@ -261,6 +266,18 @@ final class SelectionQuery {
         identity.getValueType().equals("text") ? " COLLATE \"C\"" : "",
         isLookup() ? identity.bindHiddenIds(bound) : identity.bindIds(bound),
         Sql.and(conditions));
+  }
+
+  /** Matches a row {@code t} of the table. A joined collection needs no second read of a header. */
+  private Sql matchItems(MappedTable table, Atom atom) {
+    MappedTable items = scope.getTable(atom.fragment());
+    HeaderJoin join = items.getJoin();
+    return join == null || !table.isHeader() || table.isFiltered() || items.isFiltered()
+        ? matchAtom(atom, table.getIdentity().getValue("t"))
+        : Sql.of(
+            "EXISTS (SELECT FROM {} r WHERE {})",
+            items.getSqlName(),
+            Sql.and(join.matchHeader("r", "t"), items.matchFilters("r", atom.filters())));
   }
 
   /** The id range is repeated, because PostgreSQL carries only equalities across a join. */

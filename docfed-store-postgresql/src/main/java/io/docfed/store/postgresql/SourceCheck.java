@@ -7,12 +7,14 @@ import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.IndexRecommendation;
 import io.docfed.store.postgresql.table.CatalogColumn;
 import io.docfed.store.postgresql.table.CatalogTable;
+import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -84,8 +86,11 @@ final class SourceCheck {
       FragmentMapping mapping, List<MappedTable> earlierTables) throws SQLException {
     CatalogTable catalog = settings.findTable(connection, mapping);
     boolean isWritten = !settings.getSource().readOnly();
-    boolean isComplete = true;
-    for (FieldMapping field : Iterables.concat(List.of(mapping.identity()), mapping.fields())) {
+    boolean isJoined = !mapping.join().isEmpty();
+    // A header that could not be bound has been reported.
+    boolean isComplete = !isJoined || earlierTables.stream().anyMatch(MappedTable::isHeader);
+    for (FieldMapping field :
+        Iterables.concat(isJoined ? List.of() : List.of(mapping.identity()), mapping.fields())) {
       isComplete &=
           field.isConstant()
               || report.tryStep(() -> MappedTable.bindColumn(mapping, catalog, field, isWritten));
@@ -97,9 +102,9 @@ final class SourceCheck {
 
   private void checkReadable(MappedTable table) throws SQLException {
     Sql.of(
-            "SELECT {} FROM {} LIMIT 0",
+            "SELECT {} FROM {} t LIMIT 0",
             MappedTable.joinNames(table.listColumns()),
-            table.getSqlName())
+            table.getUnfilteredRelation())
         .execute(connection);
     checkIndexes(table);
   }
@@ -126,7 +131,36 @@ final class SourceCheck {
         }
       }
     }
-    String identity = mapping.identity().getName();
+    HeaderJoin join = table.getJoin();
+    if (join == null) {
+      checkIdentityIndexes(table, indexes);
+    } else {
+      checkJoinIndex(catalog, mapping.join().keySet());
+      checkJoinIndex(join.getHeader().getCatalog(), mapping.join().values());
+    }
+    // The planner reports only whether one column has an index.
+    List<List<FieldMapping>> missing =
+        IndexRecommendation.listMissing(
+                settings.getSource(), mapping, indexes, FieldMapping::getName)
+            .stream()
+            .filter(
+                fields -> fields.size() == 1 || (catalog.isTable() && !catalog.hasChildTables()))
+            .toList();
+    IndexRecommendation.formatWarning(catalog.sqlName(), missing, FieldMapping::getName)
+        .ifPresent(report::addWarning);
+  }
+
+  private void checkJoinIndex(CatalogTable table, Collection<String> columnNames) {
+    if (table.isTable() && columnNames.stream().noneMatch(table::isIndexed)) {
+      report.addWarning(
+          "no index of %s starts with %s, so every join scans it"
+              .formatted(table.sqlName(), String.join(" or ", columnNames)));
+    }
+  }
+
+  private void checkIdentityIndexes(MappedTable table, List<List<String>> indexes) {
+    CatalogTable catalog = table.getCatalog();
+    String identity = table.getMapping().identity().getName();
     if (indexes.stream().noneMatch(index -> index.getFirst().equals(identity))) {
       report.addWarning(
           "no index of %s starts with %s, so every fetch scans it"
@@ -144,16 +178,6 @@ final class SourceCheck {
                   catalog.sqlName(),
                   "((" + table.getIdentity().getSqlName() + "::text) COLLATE \"C\")"));
     }
-    // The planner reports only whether one column has an index.
-    List<List<FieldMapping>> missing =
-        IndexRecommendation.listMissing(
-                settings.getSource(), mapping, indexes, FieldMapping::getName)
-            .stream()
-            .filter(
-                fields -> fields.size() == 1 || (catalog.isTable() && !catalog.hasChildTables()))
-            .toList();
-    IndexRecommendation.formatWarning(catalog.sqlName(), missing, FieldMapping::getName)
-        .ifPresent(report::addWarning);
   }
 
   /**
@@ -167,7 +191,7 @@ final class SourceCheck {
             "\n",
             Sql.of(
                     "EXPLAIN (COSTS off) SELECT FROM {} t WHERE {}",
-                    table.getSqlName(),
+                    table.getUnfilteredRelation(),
                     column.matchExpression("t", "SELECT NULL::" + column.getColumnType()))
                 .queryStrings(connection));
     Sql.of("RESET enable_seqscan").execute(connection);
@@ -198,6 +222,7 @@ final class SourceCheck {
     List<String> names =
         table.listColumns().stream()
             .filter(MappedColumn::mayOmitValue)
+            .filter(column -> table.getJoin() == null || !column.equals(table.getIdentity()))
             .filter(
                 column ->
                     table.listKeyColumns().contains(column)

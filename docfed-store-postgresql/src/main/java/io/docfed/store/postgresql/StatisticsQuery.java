@@ -104,15 +104,12 @@ final class StatisticsQuery {
     return Sql.of(
             "SELECT {} FROM (SELECT t.*,"
                 + " sum({}) OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS docfed_offset"
-                + " FROM (SELECT {} FROM {} t {} ORDER BY random() LIMIT {}) t) t"
+                + " FROM (SELECT {} FROM {} ORDER BY random() LIMIT {}) t) t"
                 + " WHERE coalesce(docfed_offset, 0) < {}",
             table.selectFields("t", fields),
             rowBytes,
             MappedTable.joinNames(table.listColumns()),
-            table.getRelation(),
-            table.isPlainTable()
-                ? Sql.of("TABLESAMPLE SYSTEM ({})", Sql.bind(percent, "real"))
-                : Sql.of("WHERE 100 * random() < {}", Sql.bind(percent, "real")),
+            table.selectSample(Sql.bind(percent, "real")),
             Sql.bindLong(sampleSize),
             Sql.bindLong(RowSample.MAX_BYTES))
         .queryRows(connection, row -> tryReadRow(table, fields, row))

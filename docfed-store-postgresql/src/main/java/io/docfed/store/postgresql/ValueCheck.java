@@ -279,7 +279,7 @@ final class ValueCheck {
       if (selection.ids() == null && !invalidId.equals(Sql.FALSE)) {
         table.checkNoRow(
             connection,
-            Sql.of("{}", table.getSqlName()),
+            table.getUnfilteredRelation(),
             Sql.and(invalidId, matchPossibly(atom)),
             List.of());
       }
@@ -331,13 +331,12 @@ final class ValueCheck {
             Sql.of(
                 "EXISTS (SELECT FROM (SELECT {} FROM {} t WHERE {}) r WHERE {})",
                 identity.getSqlName(),
-                otherTable.getSqlName(),
+                otherTable.getUnfilteredRelation(),
                 matchPossibly(other),
                 identity.matchExpression("r", table.getIdentity().getValue("t"))));
       }
     }
-    table.checkNoRow(
-        connection, Sql.of("{}", table.getSqlName()), Sql.and(conditions), namedFields);
+    table.checkNoRow(connection, table.getUnfilteredRelation(), Sql.and(conditions), namedFields);
   }
 
   /** Returns the selection's atoms with their views' filters, and one for the header's view. */

@@ -1,7 +1,9 @@
 package io.docfed.store.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.FederationLoader;
@@ -115,13 +117,13 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
             CREATE TABLE orders (id integer PRIMARY KEY, total numeric); CREATE ROLE visitor LOGIN PASSWORD 'secret';
             CREATE SCHEMA vault; CREATE TABLE vault.scans (id integer PRIMARY KEY)""");
     Endpoint endpoint = new Endpoint(SERVER.get().getUrl(database), "visitor", "secret");
-    assertThat(DatabaseInspector.inspect(endpoint, null, Map.of()).notes())
+    assertThat(DatabaseInspector.inspect(endpoint, FederationDrafter.Choice.NONE, Map.of()).notes())
         .containsExactly(
             "Column orders.total allows more than 18 digits, and was not scanned, so its field is text.");
   }
 
   @Test
-  void joinsOnlyOnAReferenceToTheIdentity() throws IOException {
+  void joinsATableThatRefersToAnotherKey() throws IOException {
     String database =
         SERVER.createDatabase(
             """
@@ -132,11 +134,40 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
     FederationDrafter.Draft draft = inspect(database, "orders");
     assertThat(JsonInput.MAPPER.valueToTree(draft.federation()).get("collections").fieldNames())
         .toIterable()
-        .containsExactly("remarks");
+        .containsExactly("items", "remarks");
+    assertThat(JsonInput.MAPPER.valueToTree(draft.federation()).findPath("mapping").get("items"))
+        .hasToString("{\"name\":\"items\",\"join\":{\"owner\":\"number\"},\"fields\":{}}");
     assertThat(draft.notes())
-        .anyMatch(note -> note.startsWith("Left out table items") && note.contains("number"))
+        .anyMatch(note -> note.startsWith("Table items lacks the identity"))
         .anyMatch(note -> note.startsWith("Left out table users"))
         .anyMatch(note -> note.startsWith("Check that remarks.id"));
+  }
+
+  @Test
+  void draftsJoinsForTheChosenIdentity() throws IOException {
+    String database =
+        SERVER.createDatabase(
+            """
+            CREATE TABLE declarations (decl_id bigserial PRIMARY KEY, mrn text COLLATE "C" NOT NULL UNIQUE, office text);
+            CREATE TABLE goods (owner int NOT NULL REFERENCES declarations, n int, PRIMARY KEY (owner, n));
+            CREATE TABLE notes (mrn text COLLATE "C" REFERENCES declarations (mrn), n int, PRIMARY KEY (mrn, n));
+            CREATE TABLE seals (decl_id bigint, seal text, PRIMARY KEY (decl_id, seal))""");
+    JsonNode draft =
+        JsonInput.MAPPER.valueToTree(
+            draftFederation(database, new FederationDrafter.Choice(null, "mrn")).federation());
+    assertThat(draft.findValues("join"))
+        .map(JsonNode::toString)
+        .containsExactly("{\"owner\":\"decl_id\"}", "{\"decl_id\":\"decl_id\"}");
+    Federation federation = FederationLoader.parse(draft.toString());
+    assertThat(federation.getSchema().identityName()).isEqualTo("mrn");
+    assertThat(federation.getSchema().getCollections()).hasSize(3);
+    assertThat(
+            new PostgresStoreProvider()
+                .checkSource(federation.getSchema(), federation.getShards().getFirst(), true))
+        .isEmpty();
+    assertThatThrownBy(
+            () -> draftFederation(database, new FederationDrafter.Choice(null, "office")))
+        .hasMessageContainingAll("named office", "declarations [decl_id, mrn]");
   }
 
   static List<Arguments> listLegacyDatabases() {
@@ -201,13 +232,18 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
 
   private static FederationDrafter.Draft inspect(String database, @Nullable String headerName)
       throws IOException {
+    return draftFederation(database, new FederationDrafter.Choice(headerName, null));
+  }
+
+  private static FederationDrafter.Draft draftFederation(
+      String database, FederationDrafter.Choice choice) throws IOException {
     LocalPostgres server = SERVER.get();
     return DatabaseInspector.inspect(
         new Endpoint(
             server.getUrl(database),
             LocalPostgres.USER,
             Files.readString(server.getPasswordFile())),
-        headerName,
+        choice,
         server.getStoreOptions(database));
   }
 }

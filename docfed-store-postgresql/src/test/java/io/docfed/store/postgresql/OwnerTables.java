@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import com.google.common.collect.Maps;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
@@ -44,9 +45,42 @@ final class OwnerTables {
   }
 
   static Shard configureShard(TestServer server, Source source, String database, boolean readOnly) {
+    return configureShard(server, source, database, readOnly, MAPPINGS);
+  }
+
+  /** Replaces the items' identity by a surrogate key in another order. The source has headers. */
+  static Shard configureJoinedShard(TestServer server, Source source, String database) {
+    server.execute(
+        database,
+        """
+        ALTER TABLE "Sales"."Order?" ADD "Key" bigint; UPDATE "Sales"."Order?" SET "Key" = -serial;
+        ALTER TABLE item ADD owner integer; ALTER TABLE tags ADD owner numeric(10);
+        UPDATE item SET owner = "Key" FROM "Sales"."Order?" WHERE no::text = order_no::text COLLATE "C";
+        UPDATE tags SET owner = "Key" FROM "Sales"."Order?" WHERE no::text = order_id::text COLLATE "C";
+        ALTER TABLE item DROP order_no; ALTER TABLE tags DROP order_id;
+        CREATE INDEX ON "Sales"."Order?" ("Key"); CREATE INDEX ON item (owner); CREATE INDEX ON tags (owner); ANALYZE""");
+    return configureShard(
+        server,
+        source,
+        database,
+        true,
+        Maps.transformValues(
+            MAPPINGS,
+            mapping ->
+                mapping
+                    .replace("identity: order_no", "join: {owner: Key}")
+                    .replaceFirst("^[{]fields", "{join: {owner: Key}, fields")));
+  }
+
+  private static Shard configureShard(
+      TestServer server,
+      Source source,
+      String database,
+      boolean readOnly,
+      Map<String, String> mappings) {
     String options =
         source.views().stream()
-            .map(view -> view.fragment().name() + ": " + MAPPINGS.get(view.fragment().name()))
+            .map(view -> view.fragment().name() + ": " + mappings.get(view.fragment().name()))
             .collect(
                 Collectors.joining(
                     ", ",

@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Document;
@@ -33,7 +34,10 @@ class ReadOnlyConformanceTest extends ReadOnlyConformanceSuite {
       loader.write(RandomStoreWorkload.createAttach(1, "import"));
     }
     SERVER.execute(database, "DROP SCHEMA \"Side's\" CASCADE");
-    return provider.open(
-        schema, OwnerTables.configureShard(SERVER, source, database, true), directory, true);
+    return provider.open(schema, configureReadOnlyShard(source, database), directory, true);
+  }
+
+  Shard configureReadOnlyShard(Source source, String database) {
+    return OwnerTables.configureShard(SERVER, source, database, true);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.docfed.source.inspect.FederationDrafter;
 import io.docfed.store.postgresql.DatabaseInspector;
 import io.docfed.store.postgresql.Endpoint;
 import io.docfed.store.postgresql.LocalPostgres;
@@ -76,7 +77,8 @@ class ComputedFieldsTest {
             Files.readString(server.getPasswordFile()));
     ObjectNode draft =
         Json.MAPPER.valueToTree(
-            DatabaseInspector.inspect(endpoint, null, server.getStoreOptions(DATABASE))
+            DatabaseInspector.inspect(
+                    endpoint, FederationDrafter.Choice.NONE, server.getStoreOptions(DATABASE))
                 .federation());
     assertThat(draft.at("/sources/port/store/computed_fields"))
         .map(JsonNode::asText)

@@ -38,6 +38,24 @@ public record CatalogColumn(
   static final String ELEMENT_NAME = "docfed_element";
   private static final int MODIFIER_OFFSET = 4;
 
+  CatalogColumn withName(String newName) {
+    return new CatalogColumn(
+        newName,
+        typeName,
+        sqlType,
+        modifier,
+        nullable,
+        isDeclaredNotNull,
+        collation,
+        isDeterministic,
+        hasCodePointOrder,
+        enumLabels,
+        isRemote,
+        isGenerated,
+        hasDecimalComma,
+        element);
+  }
+
   public boolean hasType(String... typeNames) {
     return Arrays.asList(typeNames).contains(typeName);
   }

@@ -36,9 +36,11 @@ public final class MappedTable {
 
   private final FragmentMapping mapping;
   private final CatalogTable catalog;
+  private final @Nullable HeaderJoin join;
   private final MappedColumn identity;
   private final DocumentId smallestId;
   private final boolean isFiltered;
+  private final Sql unfilteredRelation;
   private final Sql relation;
   private final Sql selectedRelation;
   private final Map<Field, SqlField> fields = new HashMap<>();
@@ -62,7 +64,14 @@ public final class MappedTable {
     this.catalog = catalog;
     smallestId = mapping.ids().toGlobalId(getSmallestExternalId());
     mapping.view().selection().forEach(filter -> restrictedFields.set(filter.field().index()));
-    identity = bindColumn(mapping, catalog, mapping.identity(), documentTable != null);
+    join =
+        mapping.join().isEmpty()
+            ? null
+            : new HeaderJoin(mapping, catalog, Objects.requireNonNull(header));
+    identity =
+        join == null
+            ? bindColumn(mapping, catalog, mapping.identity(), documentTable != null)
+            : join.bindIdentity();
     for (FieldMapping field : mapping.fields()) {
       if (!field.isConstant()) {
         columns.add(bindColumn(mapping, catalog, field, documentTable != null));
@@ -76,6 +85,8 @@ public final class MappedTable {
         documentTable == null
             ? new ComputedField.Constant(0L)
             : new ComputedField.Version(identity, documentTable));
+    unfilteredRelation =
+        join == null ? Sql.of("{}", getSqlName()) : join.selectRows(columns, Sql.of(""));
     Sql view = Sql.and(matchFilters("t", mapping.view().selection()), matchHeader(header));
     // Managed mode checks once that every row passes the filters, and the guard keeps that true.
     isFiltered = documentTable == null && !view.equals(Sql.TRUE);
@@ -85,9 +96,12 @@ public final class MappedTable {
 
   private Sql selectRows(Sql condition) {
     return condition.equals(Sql.TRUE)
-        ? Sql.of("{}", getSqlName())
+        ? unfilteredRelation
         : Sql.of(
-            "(SELECT {} FROM {} t WHERE {})", joinNames(listColumns()), getSqlName(), condition);
+            "(SELECT {} FROM {} t WHERE {})",
+            joinNames(listColumns()),
+            unfilteredRelation,
+            condition);
   }
 
   /** The header's selection also decides which documents' items the source holds. */
@@ -144,6 +158,16 @@ public final class MappedTable {
     return catalog.sqlName();
   }
 
+  /** Returns null if the table has the identity as a column. */
+  public @Nullable HeaderJoin getJoin() {
+    return join;
+  }
+
+  /** Returns the item of a FROM clause that also has the rows outside the view. */
+  public Sql getUnfilteredRelation() {
+    return unfilteredRelation;
+  }
+
   /** Like {@link #getSelectedRelation}, but has all rows of a managed table. */
   public Sql getRelation() {
     return relation;
@@ -162,9 +186,22 @@ public final class MappedTable {
     return mapping.view().listsAllDocuments();
   }
 
-  /** Returns whether {@link #getRelation} is a whole table, which TABLESAMPLE needs. */
-  public boolean isPlainTable() {
-    return catalog.isTable() && !isFiltered;
+  /** Returns whether the view omits rows of the table. */
+  public boolean isFiltered() {
+    return isFiltered;
+  }
+
+  /**
+   * Returns what follows FROM to read a percentage of {@link #getRelation}, as the rows {@code t}.
+   */
+  public Sql selectSample(Sql percent) {
+    if (!catalog.isTable() || isFiltered) {
+      return Sql.of("{} t WHERE 100 * random() < {}", relation, percent);
+    }
+    Sql sampling = Sql.of("TABLESAMPLE SYSTEM ({})", percent);
+    return join == null
+        ? Sql.of("{} t {}", relation, sampling)
+        : Sql.of("{} t", join.selectRows(columns, sampling));
   }
 
   public boolean isHeader() {
@@ -408,6 +445,7 @@ public final class MappedTable {
   public boolean hasUniqueKey() {
     List<String> keyNames = listKeyNames();
     return !catalog.hasChildTables()
+        && (join == null || join.getHeader().hasUniqueKey())
         && catalog.indexes().stream()
             .anyMatch(
                 index ->
@@ -416,8 +454,12 @@ public final class MappedTable {
                         && keyNames.containsAll(index.columnNames()));
   }
 
-  private List<String> listKeyNames() {
-    return Lists.transform(listKeyColumns(), column -> column.column.name());
+  /** Returns the names of the table's own columns that identify a row. */
+  public List<String> listKeyNames() {
+    List<String> names = Lists.transform(listKeyColumns(), column -> column.column.name());
+    return join == null
+        ? names
+        : Stream.concat(mapping.join().keySet().stream(), Stream.of(names.getLast())).toList();
   }
 
   /** Throws SOURCE_ERROR if two rows {@code t} that satisfy the condition have one key. */
