@@ -93,6 +93,7 @@ A mediator sends a subquery to the reachable replica with the fewest calls in fl
   the same time again in silence, it has stalled, and the call also goes to another replica.
 - So does a call that has taken 10 ms, or 5 times the shard's mean latency if that is longer. The slower copy is cancelled.
 - Each of these two causes may hedge one call in 20, and none on the bulk lane.
+- While many hedges win, calls are [hedged earlier](hedging.md), and without those budgets.
 - A replica that failed, stalled or lost to a hedged call is avoided for half a second.
 
 ### Slow start

@@ -30,6 +30,22 @@ The randomized suite passed on its first run, also with a flush every 16 documen
 
 Small searches at the port cost 5 to 30 µs more than on a fresh store (bounds: 15 against 4; `mrn`: 9 against 3), for the further segments and the delta. Range filters have no signature, so they visit the delta's rows.
 
+## Merging during bursts
+
+At 790 amendments a second, flushes and merges were 42% of the tariff's samples and 10% of the mediator's, with its views. Merges were five sixths of the tariff's part. A small import each second also caused a merge, with its syncs, seven times in ten.
+
+A simulation of equal flushes, after 100 and after 1,000 of them:
+
+| Size ratio, least inputs | Times that a row is written | Mean segments | Merges a flush |
+|---|---|---|---|
+| 4, 2: as before | 7.9, 11.4 | 2.1, 2.9 | 0.70 |
+| 2, 2 | 6.4, 8.7 | 2.4, 3.6 | 0.66 |
+| 1, 2 | 4.3, 5.6 | 3.2, 4.9 | 0.50 |
+| 2, 4 | 5.3, 7.9 | 3.0, 4.1 | 0.30 |
+| **1, 4** | 3.8, 5.1 | 3.7, 5.4 | 0.25 |
+
+Every search pays for each further segment, so the last row applies only while segments arrive less than 2 s apart. The first slower flush merges as before. A larger delta would absorb more changes of hot documents, but every search passes over it and every write copies it, so that was not tried.
+
 ## Checksums
 
 The first version read every segment on open: 0.2 s for 1.8 GB in memory, and 5.5 s from a busy disk, so about a minute for a 20 GB shard.
@@ -48,7 +64,7 @@ A write is one RocksDB batch with the changes, the position and the source node'
 - At 512 documents, 8,192 rows or 4,096 changes, a background thread flushes the delta to a new segment. A writer that gets 8 times that far ahead flushes by itself.
 - A document of more than 8,192 rows is rewritten only once its patch reaches 4,096 rows or a sixteenth of its size. This holds for 16 such documents at a time.
 - A large `create` is built as a segment before its commit, and a large `drop` only shadows its document.
-- Small segments merge with a size ratio of 4. A large one is rewritten when 40% of it is shadowed, or when more than 4 overlap. A merge waits while the disk has no room for its output.
+- Small segments merge with a size ratio of 4, or of 1 during a burst. A large one is rewritten when 40% of it is shadowed, or when more than 4 overlap. A merge waits while the disk has no room for its output.
 
 A bulk load accepts documents in any order. It spools up to 1 GiB, or until a third of the disk's free space is gone, then sorts, and writes a segment. Segments of unordered input are merged at the end, which needs their size again on disk.
 A smaller heap gives smaller segments: 128 MiB gives about 800,000 documents each.

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
@@ -46,7 +47,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keep-alive connections on one event loop, each with at most one request. Connections are used
  * round-robin, or the least busy mediator of the next few is chosen. A request waits when all are
- * busy, and a lost connection is reopened. Confined to its loop.
+ * busy, and a lost connection is reopened. Like a load balancer, a pool that chooses checks a
+ * mediator's health before it returns to it. Confined to its loop.
  */
 final class ConnectionPool {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
@@ -169,6 +171,7 @@ final class ConnectionPool {
     private @Nullable Channel channel;
     private @Nullable Exchange exchange;
     private long sentTime;
+    private boolean needsHealthCheck;
 
     Client(URI mediator, String authorization) {
       this.mediator = mediator;
@@ -203,11 +206,22 @@ final class ConnectionPool {
           result -> {
             if (result.isSuccess()) {
               channel = connecting.channel();
-              takeNextExchange();
+              if (needsHealthCheck) {
+                sendHealthCheck(connecting.channel());
+              } else {
+                takeNextExchange();
+              }
             } else {
               scheduleReconnect();
             }
           });
+    }
+
+    private void sendHealthCheck(Channel connected) {
+      FullHttpRequest request =
+          new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/health");
+      request.headers().set(HttpHeaderNames.HOST, mediator.getAuthority());
+      var _ = connected.writeAndFlush(request, connected.voidPromise());
     }
 
     void sendRequest(Exchange next) {
@@ -247,6 +261,7 @@ final class ConnectionPool {
     }
 
     private void scheduleReconnect() {
+      needsHealthCheck = candidateCount > 1;
       if (!closed) {
         Runnable reconnect =
             () -> {
@@ -279,6 +294,11 @@ final class ConnectionPool {
     }
 
     private void handleResponse(FullHttpResponse response) {
+      if (needsHealthCheck && !response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+        needsHealthCheck = false;
+        takeNextExchange();
+        return;
+      }
       if (exchange == null || response.decoderResult().isFailure()) {
         failExchange(Outcome.DISCONNECTED, "truncated or malformed HTTP response");
         return;

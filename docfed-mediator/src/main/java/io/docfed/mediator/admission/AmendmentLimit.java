@@ -101,7 +101,7 @@ final class AmendmentLimit implements SlotLimit {
         hasQueries
             && queries.getMeanTurnNanos()
                 > TOLERATED_SLOWDOWN_FACTOR * baselineNanos + TOLERATED_DELAY_NANOS;
-    if (hasQueries && (!isFlood || peakRunningCount <= minLimit)) {
+    if (hasQueries && (!isFlood || (peakRunningCount <= minLimit && !wasAlwaysFull))) {
       baselineNanos += (queries.getMeanTurnNanos() - baselineNanos) / BASELINE_SMOOTHING;
     }
     if (!isFlood || !areQueriesSlow) {

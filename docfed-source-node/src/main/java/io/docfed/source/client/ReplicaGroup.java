@@ -38,6 +38,8 @@ public class ReplicaGroup {
 
   final HedgeBudget slowCallBudget = new HedgeBudget();
 
+  final EagerHedging eagerHedging = new EagerHedging();
+
   /** Breaks ties. It moves to the winner of each hedged call, and so away from a slow machine. */
   private volatile int firstIndex;
 
@@ -129,6 +131,11 @@ public class ReplicaGroup {
   /** Returns how long a replica may send nothing before it is pinged, and again after that. */
   long getInactivityNanos() {
     return Math.max(MIN_INACTIVITY_NANOS, 2 * medianLatencyNanos);
+  }
+
+  /** Returns the delay of a hedge while {@link EagerHedging} is active. */
+  long getEagerDelayNanos() {
+    return medianLatencyNanos + medianLatencyNanos / 2;
   }
 
   /** Records that the replica answered before another that had been called earlier. */

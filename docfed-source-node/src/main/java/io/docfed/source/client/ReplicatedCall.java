@@ -48,7 +48,11 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
   void start(Timer timer) {
     Attempt first = tryNextReplica();
     if (first != null && isReplicated()) {
-      scheduleCheck(timer, group.getInactivityNanos(), () -> checkProgress(timer, first, false));
+      if (group.eagerHedging.isActive()) {
+        scheduleCheck(timer, group.getEagerDelayNanos(), () -> hedgeEagerly(timer, first));
+      } else {
+        scheduleCheck(timer, group.getInactivityNanos(), () -> checkProgress(timer, first, false));
+      }
       group.mirrorCall(getTriedMask(), request);
     }
   }
@@ -94,6 +98,13 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
         () -> tryHedge(group.slowCallBudget));
   }
 
+  /** Needs no budget, because hedges that mostly lose end the eager hedging. */
+  private void hedgeEagerly(Timer timer, Attempt first) {
+    if (tryNextReplica() == null) {
+      checkProgress(timer, first, false);
+    }
+  }
+
   @CanIgnoreReturnValue
   private boolean tryHedge(HedgeBudget budget) {
     return !isDone() && budget.tryAcquire() && tryNextReplica() != null;
@@ -126,6 +137,9 @@ abstract class ReplicatedCall<T> extends CompletableFuture<T> {
   private synchronized void cancelAttempts(@Nullable Attempt respondingReplica) {
     if (hedgeTimeout != null) {
       hedgeTimeout.cancel();
+    }
+    if (respondingReplica != null && activeAttempts.size() > 1) {
+      group.eagerHedging.recordHedge(activeAttempts.getFirst() != respondingReplica);
     }
     while (!activeAttempts.isEmpty()) {
       Attempt attempt = activeAttempts.getLast();

@@ -204,7 +204,9 @@ public final class SourceNode implements AutoCloseable {
     prepareThread.start();
     if (!isReadOnly) {
       Thread.ofPlatform().daemon().name("progress-monitor").start(monitor);
-      Thread.ofPlatform().daemon().name("rule-monitor").start(ruleMonitor);
+      if (storage.getShard().source().store().getProperties().hasExternalDatabase()) {
+        Thread.ofPlatform().daemon().name("rule-monitor").start(ruleMonitor);
+      }
     }
     followerThread.start();
     if (StoredMapping.hasManagedDatabase(storage.getShard())) {

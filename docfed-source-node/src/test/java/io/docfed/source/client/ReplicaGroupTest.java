@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -73,6 +74,35 @@ class ReplicaGroupTest {
 
       assertThat(group.getHedgeDelayNanos()).isLessThan(TimeUnit.MILLISECONDS.toNanos(12));
       assertThat(group.chooseReplica(0)).isEqualTo(otherIndex);
+    }
+  }
+
+  @Test
+  void hedgesEagerlyOnlyWhileHedgesWin() throws Exception {
+    try (Transport first = new Transport(CREDENTIALS, 1);
+        Transport second = new Transport(CREDENTIALS, 1);
+        Transport client = new Transport(CREDENTIALS, 1)) {
+      List<Peer> peers =
+          List.of(client.connect(listen(first, "first")), client.connect(listen(second, "second")));
+      peers.forEach(
+          peer -> peer.call(TrafficClass.INTERACTIVE, ECHO, MESSAGE, Deadline.createUnlimited()));
+      ReplicaGroup group = new ReplicaGroup(peers);
+      for (HedgeBudget budget : List.of(group.slowCallBudget, group.stallBudget)) {
+        while (budget.tryAcquire()) {
+          assertThat(group.eagerHedging.isActive()).isFalse();
+        }
+      }
+      IntStream.range(0, 20).forEach(_ -> group.eagerHedging.recordHedge(true));
+
+      try {
+        assertThat(group.send(STALL_ONCE, MESSAGE, false, Deadline.createUnlimited(), 0).get())
+            .isEqualTo(MESSAGE);
+        assertThat(peers).allMatch(Peer::isAvailable);
+      } finally {
+        resumed.countDown();
+      }
+      IntStream.range(0, 40).forEach(index -> group.eagerHedging.recordHedge(index % 10 == 0));
+      assertThat(group.eagerHedging.isActive()).isFalse();
     }
   }
 

@@ -54,6 +54,9 @@ final class Compactor implements AutoCloseable {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Segments that arrive more often than this are merged lazily. */
+  private static final long BURST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final SegmentDirectory directory;
   private final StoreSettings settings;
   private final Manifest manifest;
@@ -65,6 +68,8 @@ final class Compactor implements AutoCloseable {
   private final ExecutorService mergeThread = createExecutor("store-merge");
   private volatile long retainedRowCount;
   private volatile int retainedDocumentCount;
+  private volatile long lastArrivalNanos = System.nanoTime() - BURST_INTERVAL_NANOS;
+  private volatile MergePolicy.Eagerness eagerness = MergePolicy.Eagerness.EAGER;
   private volatile boolean closed;
 
   Compactor(SegmentDirectory directory, Manifest manifest, StateHolder holder, Scrubber scrubber) {
@@ -114,12 +119,23 @@ final class Compactor implements AutoCloseable {
                         segments ->
                             MergePolicy.selectSmall(
                                 segments,
-                                (long) SHORT_MERGE_FLUSH_COUNT * settings.getFlushRowCount()));
+                                (long) SHORT_MERGE_FLUSH_COUNT * settings.getFlushRowCount(),
+                                eagerness));
                     if (!selectLongMerge(holder.peek().checkpoint().getSegments()).isEmpty()) {
                       scheduleMerge();
                     }
                   }));
     }
+  }
+
+  /** Records that a flush or an import has added segments. */
+  void recordArrival() {
+    long nowNanos = System.nanoTime();
+    eagerness =
+        nowNanos - lastArrivalNanos < BURST_INTERVAL_NANOS
+            ? MergePolicy.Eagerness.LAZY
+            : MergePolicy.Eagerness.EAGER;
+    lastArrivalNanos = nowNanos;
   }
 
   void scheduleMerge() {
@@ -227,7 +243,8 @@ final class Compactor implements AutoCloseable {
 
   /** Selects nothing if the disk could not hold the output beside the input. */
   List<SegmentView> selectLongMerge(List<SegmentView> segments) {
-    List<SegmentView> inputs = MergePolicy.select(segments, directory.schema().getConfiguration());
+    List<SegmentView> inputs =
+        MergePolicy.select(segments, directory.schema().getConfiguration(), eagerness);
     long inputBytes = inputs.stream().mapToLong(view -> view.segment().getByteSize()).sum();
     long spoolBytes = Math.min(settings.segmentLimits().maxSpoolBytes(), 8 * inputBytes);
     return inputs.isEmpty() || inputBytes + spoolBytes < directory.path().toFile().getUsableSpace()
@@ -269,6 +286,7 @@ final class Compactor implements AutoCloseable {
     }
     retainedRowCount = retained.stream().mapToLong(DeltaDocument::getHeapRowCount).sum();
     retainedDocumentCount = retained.size();
+    recordArrival();
   }
 
   /** Retains nothing while memory is short, so that a flush always frees it. */

@@ -177,6 +177,7 @@ final class EmbeddedStore implements Store {
               imported.forEach(view -> batch.deleteStagedSegment(view.segment().getPath()));
               holder.attach(batch, write.position(), imported, changes);
             });
+        compactor.recordArrival();
         compactor.scheduleMerge();
       }
     } catch (IOException e) {

@@ -10,10 +10,23 @@ import java.util.List;
  * times.
  */
 final class MergePolicy {
-  /**
-   * A small segment is merged with the smaller ones once it has at most this many times their rows.
-   */
-  private static final int SIZE_RATIO = 4;
+  /** When small segments are merged. journal/embedded-store-writes.md compares the two. */
+  enum Eagerness {
+    /** Keeps the fewest segments. */
+    EAGER(4, 2),
+    /** Keeps about two more, and rewrites half as many rows in a third as many merges. */
+    LAZY(1, 4);
+
+    /** A segment joins the smaller ones once it has at most this many times their rows. */
+    private final int sizeRatio;
+
+    private final int minInputCount;
+
+    Eagerness(int sizeRatio, int minInputCount) {
+      this.sizeRatio = sizeRatio;
+      this.minInputCount = minInputCount;
+    }
+  }
 
   private static final double MAX_SMALL_FILL = 0.5;
 
@@ -28,7 +41,8 @@ final class MergePolicy {
   private MergePolicy() {}
 
   /** Returns small segments with at most maxRowCount live rows, or none. */
-  static List<SegmentView> selectSmall(List<SegmentView> segments, long maxRowCount) {
+  static List<SegmentView> selectSmall(
+      List<SegmentView> segments, long maxRowCount, Eagerness eagerness) {
     List<SegmentView> candidates =
         segments.stream()
             .filter(MergePolicy::isSmall)
@@ -39,7 +53,9 @@ final class MergePolicy {
     double fill = 0;
     for (int i = 0; i < candidates.size(); i++) {
       SegmentView view = candidates.get(i);
-      boolean isSimilar = i > 0 && getLiveRowCount(view) <= SIZE_RATIO * Math.max(1, rowCount);
+      boolean isSimilar =
+          i + 1 >= eagerness.minInputCount
+              && getLiveRowCount(view) <= eagerness.sizeRatio * Math.max(1, rowCount);
       rowCount += getLiveRowCount(view);
       fill += getLiveFill(view);
       if (isSimilar && rowCount <= maxRowCount && fill <= 1) {
@@ -50,8 +66,9 @@ final class MergePolicy {
   }
 
   /** Returns segments of any size, or none. */
-  static List<SegmentView> select(List<SegmentView> segments, String configuration) {
-    List<SegmentView> small = selectSmall(segments, Long.MAX_VALUE);
+  static List<SegmentView> select(
+      List<SegmentView> segments, String configuration, Eagerness eagerness) {
+    List<SegmentView> small = selectSmall(segments, Long.MAX_VALUE, eagerness);
     if (!small.isEmpty()) {
       return small;
     }
