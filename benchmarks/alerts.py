@@ -41,8 +41,9 @@ def draw_search(dossier: Json, generator: random.Random) -> Json:
         (34, "EXISTS (SELECT 1 FROM d.parties p WHERE p.trader_id = $1)"
              " AND EXISTS (SELECT 1 FROM d.payments p WHERE p.status = 'UNPAID')",
          [generator.choice(dossier["parties"])["trader_id"]]),
-        (25, "EXISTS (SELECT 1 FROM d.line_items l WHERE l.hs_code = $1 AND l.duty > $2)",
-         [item["hs_code"], item["duty"]]),
+        (25, "EXISTS (SELECT 1 FROM d.line_items l WHERE l.hs_code = $1 AND l.duty > $2)"
+             " AND carrier = $3 AND origin_country = $4",
+         [item["hs_code"], item["duty"], dossier["carrier"], dossier["origin_country"]]),
         (15, "carrier = $1 AND port = $2 AND declared_value > $3"
              " AND EXISTS (SELECT 1 FROM d.inspections i WHERE i.result = 'FAILED')",
          [dossier["carrier"], dossier["port"], value]),

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordStoreClient implements RecordStore {
   private final LogConnection connection;
 
-  /** The Raft index of this client's last write. A deposed leader may not have applied it. */
+  /** The Raft index of this client's last call. A deposed leader may not have applied it. */
   private final AtomicLong minIndex = new AtomicLong();
 
   RecordStoreClient(LogConnection connection) {
@@ -47,6 +47,7 @@ final class RecordStoreClient implements RecordStore {
       Query.Records.RecordPage page =
           connection.query(new Query.Records(fromKey, toKey, limit), minCommit, deadline);
       if (page.appliedIndex() >= requiredIndex) {
+        minIndex.accumulateAndGet(page.appliedIndex(), Math::max);
         return page.records();
       }
       // A quorum read finds the current leader.

@@ -3,14 +3,12 @@ package io.docfed.mediator.alert;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitsExpiredException;
 import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
-import io.docfed.commitlog.ShardChange;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.feed.CommitBatch;
 import io.docfed.mediator.feed.DocumentState;
@@ -23,22 +21,15 @@ import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.change.RowChange;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Interpreter;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.schema.Field;
 import io.docfed.model.value.DocumentData;
-import io.docfed.model.value.Row;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -187,7 +178,10 @@ public final class CommitMatcher implements SearchMatcher {
               ids,
               (id, _, before, after) ->
                   evaluateChange(
-                      new Change(id, bulk.getNumber(), bulk.time(), null), before, after, sink));
+                      new Change(id, bulk.getNumber(), bulk.time(), ChangedRows.ALL),
+                      before,
+                      after,
+                      sink));
         }
         return;
       }
@@ -199,12 +193,12 @@ public final class CommitMatcher implements SearchMatcher {
       IdentityHashMap<Commit.Amendment, Change> changes = new IdentityHashMap<>();
       List<Commit.Amendment> relevant = new ArrayList<>();
       for (Commit.Amendment amendment : batch.listAmendments()) {
-        Set<Field> fields = findChangedFields(amendment);
-        if (fields == null || !Collections.disjoint(fields, index.getReadFields())) {
+        ChangedRows rows = ChangedRows.read(feed.federation().getSchema(), amendment);
+        if (rows.changesAny(index.getReadFields())) {
           relevant.add(amendment);
           changes.put(
               amendment,
-              new Change(amendment.documentId(), amendment.getNumber(), amendment.time(), fields));
+              new Change(amendment.documentId(), amendment.getNumber(), amendment.time(), rows));
         }
       }
       reader.visitAmendments(
@@ -215,30 +209,7 @@ public final class CommitMatcher implements SearchMatcher {
     }
   }
 
-  /** The fields are null if any may have changed. */
-  private record Change(DocumentId id, long snapshot, Instant time, @Nullable Set<Field> fields) {}
-
-  private @Nullable Set<Field> findChangedFields(Commit.Amendment amendment) {
-    if (amendment.info().kind() != AmendmentInfo.Kind.UPDATE || amendment.isChunked()) {
-      return null;
-    }
-    Set<Field> fields = new HashSet<>();
-    for (ShardChange part : amendment.changes()) {
-      for (RowChange change : part.change().rows()) {
-        Row before = change.before();
-        Row after = change.after();
-        for (Field field :
-            feed.federation().getSchema().getFragment(change.fragmentIndex()).fields()) {
-          if (before == null
-              || after == null
-              || !Objects.equals(before.get(field), after.get(field))) {
-            fields.add(field);
-          }
-        }
-      }
-    }
-    return fields;
-  }
+  private record Change(DocumentId id, long snapshot, Instant time, ChangedRows rows) {}
 
   private void evaluateChange(Change change, DocumentState before, DocumentState after, Sink sink) {
     sink.reportProgress();
@@ -252,7 +223,7 @@ public final class CommitMatcher implements SearchMatcher {
             .map(DocumentData.class::cast)
             .toList();
     Deadline deadline = Deadline.after(DOCUMENT_TIMEOUT);
-    for (SearchIndex.Entry entry : index.findCandidates(versions, change.fields())) {
+    for (SearchIndex.Entry entry : index.findCandidates(versions, change.rows())) {
       Alert alert = evaluateSearch(entry, change, before, after, deadline);
       if (alert != null) {
         sink.addAlert(entry.search, alert);

@@ -46,7 +46,11 @@ public final class Inbox {
   public record Delivery(Alert alert, Position position) {}
 
   /** The deliveries after a position, oldest first. */
-  public record Page(List<Delivery> deliveries, Position end, boolean hasMore) {}
+  public record Page(List<Delivery> deliveries, Position end, long lastSequence) {
+    public boolean hasMore() {
+      return end.sequence() < lastSequence;
+    }
+  }
 
   private final RecordStore records;
   private final String ownerKey;
@@ -71,11 +75,17 @@ public final class Inbox {
 
   /** Reports alerts that have been lost since the position by a resynchronization. */
   public Page readPage(Position after, int limit, Deadline deadline) {
-    if (after.sequence() > readLastSequence(deadline)) {
+    long lastSequence = readLastSequence(deadline);
+    if (after.sequence() > lastSequence) {
       // A deposed leader may lack alerts that another mediator has delivered.
       records.synchronize(deadline);
+      lastSequence = readLastSequence(deadline);
     }
-    long lastSequence = readLastSequence(deadline);
+    return readPage(after, lastSequence, limit, deadline);
+  }
+
+  /** Takes a sequence number that the inbox is known to have reached. */
+  public Page readPage(Position after, long lastSequence, int limit, Deadline deadline) {
     boolean isContinuous = after.sequence() <= lastSequence;
     NavigableMap<Long, AlertRecords.StoredAlert> stored =
         readAlerts(isContinuous ? after.sequence() : 0, lastSequence, limit + 1, deadline);
@@ -119,7 +129,7 @@ public final class Inbox {
       }
       isWithholding = !isVisible;
     }
-    return new Page(deliveries, position, position.sequence() < lastSequence);
+    return new Page(deliveries, position, lastSequence);
   }
 
   private static Delivery createNotice(Position position, String reason) {

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Wakes one mediator's waiting readers of inboxes, with one poll for all of them. Thread-safe. */
 public final class InboxWatcher {
-  private record Waiter(String ownerKey, long sequence, CompletableFuture<Boolean> signal) {}
+  private record Waiter(String ownerKey, long sequence, CompletableFuture<Long> signal) {}
 
   private final RecordStore records;
   private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
@@ -22,15 +22,14 @@ public final class InboxWatcher {
     this.records = records;
   }
 
-  /** Returns whether the inbox has an alert after the position before the timeout. */
-  public boolean awaitAlert(
-      Inbox inbox, Inbox.Position after, Duration timeout, Deadline deadline) {
-    CompletableFuture<Boolean> signal = new CompletableFuture<>();
+  /** Returns the inbox's last sequence number, or that of the position after the timeout. */
+  public long awaitAlert(Inbox inbox, Inbox.Position after, Duration timeout, Deadline deadline) {
+    CompletableFuture<Long> signal = new CompletableFuture<>();
     Waiter waiter = new Waiter(inbox.getOwnerKey(), after.sequence(), signal);
     waiters.add(waiter);
     try {
       return deadline.await(
-          signal.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+          signal.completeOnTimeout(after.sequence(), timeout.toNanos(), TimeUnit.NANOSECONDS));
     } finally {
       waiters.remove(waiter);
     }
@@ -51,9 +50,9 @@ public final class InboxWatcher {
     waiters.forEach(
         waiter -> {
           byte[] head = heads.get(AlertRecords.HEAD_PREFIX + waiter.ownerKey());
-          if (head != null
-              && AlertRecords.InboxHead.decode(head).lastSequence() > waiter.sequence()) {
-            waiter.signal().complete(true);
+          long lastSequence = head == null ? 0 : AlertRecords.InboxHead.decode(head).lastSequence();
+          if (lastSequence > waiter.sequence()) {
+            waiter.signal().complete(lastSequence);
           }
         });
   }

@@ -15,7 +15,6 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.DocumentData;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.rewrite.FilterNormalizer;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the searches that a change can affect. A search with an equality among its conjuncts is
- * filed under those values, and every search is tested only if a field that it reads has changed.
+ * filed under those values, and every search is tested only if a changed row can affect it.
  */
 final class SearchIndex {
   /** A value that every match of a search has. The field is null for the identity. */
@@ -39,18 +38,15 @@ final class SearchIndex {
   static final class Entry {
     final SavedSearch search;
     final FilterCompiler.Filter filter;
+    private final Condition condition;
     private final Set<Field> fields = new HashSet<>();
     private List<Term> terms = List.of();
 
-    private Entry(SavedSearch search, FilterCompiler.Filter filter) {
+    private Entry(SavedSearch search, FilterCompiler.Filter filter, Condition condition) {
+      this.condition = condition;
       this.search = search;
       this.filter = filter;
       Projection.collectFields(filter.expression(), fields);
-    }
-
-    /** The fields are null if any may have changed. */
-    private boolean isAffectedBy(@Nullable Set<Field> changedFields) {
-      return changedFields == null || !Collections.disjoint(changedFields, fields);
     }
   }
 
@@ -76,13 +72,15 @@ final class SearchIndex {
 
   /** Of several equalities, chooses the one under whose values the fewest searches are filed. */
   void addSearch(SavedSearch search, FilterCompiler.Filter filter) {
-    Entry entry = new Entry(search, filter);
+    Entry entry =
+        new Entry(
+            search,
+            filter,
+            new FilterNormalizer(federation, filter.slots()).normalize(filter.expression()));
     entry.terms =
-        new FilterNormalizer(federation, filter.slots())
-            .normalize(filter.expression()).getConjuncts().stream()
-                .flatMap(SearchIndex::listTermChoices)
-                .min(Comparator.comparingLong(this::countFiledSearches))
-                .orElse(List.of());
+        listTermChoices(entry.condition)
+            .min(Comparator.comparingLong(this::countFiledSearches))
+            .orElse(List.of());
     entriesById.put(search.id(), entry);
     readFields.addAll(entry.fields);
     if (entry.terms.isEmpty()) {
@@ -137,10 +135,8 @@ final class SearchIndex {
     }
   }
 
-  /**
-   * Returns the searches that can match one of the versions, and read one of the changed fields.
-   */
-  Set<Entry> findCandidates(List<DocumentData> versions, @Nullable Set<Field> changedFields) {
+  /** Returns the searches that can match one of the versions, and whose result may change. */
+  Set<Entry> findCandidates(List<DocumentData> versions, ChangedRows changed) {
     Set<Term> terms = new HashSet<>();
     for (DocumentData document : versions) {
       terms.add(new Term(null, document.id()));
@@ -165,7 +161,7 @@ final class SearchIndex {
         Iterables.concat(
             entriesWithoutTerms,
             Iterables.concat(Iterables.transform(terms, entriesByTerm::get)))) {
-      if (entry.isAffectedBy(changedFields)) {
+      if (changed.mayChangeResult(entry.condition) && changed.changesAny(entry.fields)) {
         candidates.add(entry);
       }
     }

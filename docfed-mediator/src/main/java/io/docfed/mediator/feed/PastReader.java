@@ -172,7 +172,9 @@ public final class PastReader {
           .forEachRemaining(
               document ->
                   states.put(
-                      document.id(), new PastDocument(feed.federation(), document.id(), document)));
+                      document.id(),
+                      new PastDocument(
+                          feed.federation(), document.id(), new DecodedDocument(document))));
     } catch (DocfedException e) {
       if (e.getCode() != ErrorCode.SOURCE_ERROR) {
         throw e;

@@ -192,9 +192,8 @@ public final class AlertEndpoints {
     Inbox.Page page =
         inbox.readPage(
             findPosition(inbox, parameters.findString("after"), deadline), limit, deadline);
-    if (page.deliveries().isEmpty()
-        && awaitAlert(inbox, page, Duration.ofMillis(waitMillis), deadline)) {
-      page = inbox.readPage(page.end(), limit, deadline);
+    if (page.deliveries().isEmpty()) {
+      page = awaitNextPage(inbox, page, limit, Duration.ofMillis(waitMillis), deadline);
     }
     ObjectNode body = Json.createObject();
     body.putArray("alerts")
@@ -213,15 +212,20 @@ public final class AlertEndpoints {
     return inbox;
   }
 
-  private boolean awaitAlert(Inbox inbox, Inbox.Page page, Duration timeout, Deadline deadline) {
+  /** Returns an empty page after the timeout, or once the mediator drains. */
+  private Inbox.Page awaitNextPage(
+      Inbox inbox, Inbox.Page previous, int limit, Duration timeout, Deadline deadline) {
     Deadline wait = Deadline.after(timeout);
-    boolean hasAlert = page.hasMore();
-    while (!hasAlert && !wait.isExpired() && !tracker.isDraining()) {
+    Inbox.Position after = previous.end();
+    long lastSequence = previous.lastSequence();
+    while (lastSequence <= after.sequence() && !wait.isExpired() && !tracker.isDraining()) {
       Duration step =
           Comparators.min(DRAIN_CHECK_INTERVAL, Duration.ofNanos(wait.getRemainingNanos()));
-      hasAlert = watcher.awaitAlert(inbox, page.end(), step, deadline);
+      lastSequence = watcher.awaitAlert(inbox, after, step, deadline);
     }
-    return hasAlert;
+    return lastSequence > after.sequence()
+        ? inbox.readPage(after, lastSequence, limit, deadline)
+        : new Inbox.Page(List.of(), after, after.sequence());
   }
 
   /** Ends when the mediator drains, and the client then reconnects with its last event's id. */
@@ -251,19 +255,12 @@ public final class AlertEndpoints {
                 .formatted(delivery.position(), describeAlert(delivery, numbersAsStrings)));
       }
       exchange.sendNow(events.toString().getBytes(UTF_8));
-      boolean hasAlert =
-          awaitAlert(
-              inbox,
-              page,
-              Comparators.min(HEARTBEAT_INTERVAL, Duration.ofNanos(streamEnd.getRemainingNanos())),
-              deadline);
       if (streamEnd.isExpired() || tracker.isDraining()) {
         return;
       }
-      page =
-          hasAlert
-              ? inbox.readPage(page.end(), MAX_PAGE_ALERTS, deadline)
-              : new Inbox.Page(List.of(), page.end(), false);
+      Duration timeout =
+          Comparators.min(HEARTBEAT_INTERVAL, Duration.ofNanos(streamEnd.getRemainingNanos()));
+      page = awaitNextPage(inbox, page, MAX_PAGE_ALERTS, timeout, deadline);
     }
   }
 
