@@ -70,7 +70,7 @@ class AlertSimulationTest {
     simulation.hasFaults = false;
     simulation.saveSearch();
     simulation.headNumber += AlertRecords.INBOX_CAPACITY + 5;
-    simulation.finishEvaluation();
+    simulation.finishEvaluation(() -> {});
     Owner owner = Iterables.getOnlyElement(simulation.firstCommitsBySearch.keySet()).owner();
     Inbox inbox = new Inbox(simulation, owner, AccessPolicy.UNRESTRICTED);
     for (Inbox.Position position :
@@ -123,7 +123,8 @@ class AlertSimulationTest {
       IntStream.range(0, 300).forEach(_ -> runActor());
       hasFaults = false;
       delayedWrites.forEach(Runnable::run);
-      finishEvaluation();
+      // An owner who never reads would overflow the inbox in the longest runs.
+      finishEvaluation(() -> listOwners().forEach(this::readInbox));
       firstCommitsBySearch.forEach(
           (search, firstCommit) -> {
             readInbox(search.owner());
@@ -147,11 +148,16 @@ class AlertSimulationTest {
           });
     }
 
-    void finishEvaluation() {
+    List<Owner> listOwners() {
+      return firstCommitsBySearch.keySet().stream().map(SavedSearch::owner).distinct().toList();
+    }
+
+    void finishEvaluation(Runnable afterStep) {
       AlertEvaluator evaluator = createEvaluator();
       for (int step = 0; step < headNumber + 5; step++) {
         nowMillis += 4000;
         var _ = evaluator.runStep(matcherFactory, DEADLINE);
+        afterStep.run();
       }
     }
 
