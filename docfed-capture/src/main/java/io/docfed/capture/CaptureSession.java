@@ -248,7 +248,11 @@ final class CaptureSession implements AutoCloseable {
     isInTransaction = !(event instanceof ChangeEvent.Commit);
     switch (event) {
       case ChangeEvent.Upsert upsert -> {
-        batch.upsertRow(upsert.key(), upsert.row());
+        if (upsert.includesItems()) {
+          batch.addRereadRow(upsert.key(), upsert.row());
+        } else {
+          batch.upsertRow(upsert.key(), upsert.row());
+        }
         attempts.recordEvent(upsert.key(), false);
       }
       case ChangeEvent.Delete delete -> {

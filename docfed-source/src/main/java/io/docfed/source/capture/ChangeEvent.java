@@ -8,8 +8,15 @@ public sealed interface ChangeEvent {
   /**
    * An insert or an update. Omitted fields keep their values. An update of the key is a delete of
    * the old key, a delete of the new key, and then an upsert.
+   *
+   * @param includesItems whether the row is a whole header, and its transaction has an upsert for
+   *     every item of the document
    */
-  record Upsert(RowKey key, CapturedRow row) implements ChangeEvent {}
+  record Upsert(RowKey key, CapturedRow row, boolean includesItems) implements ChangeEvent {
+    public Upsert(RowKey key, CapturedRow row) {
+      this(key, row, false);
+    }
+  }
 
   /** No row has the key any more. */
   record Delete(RowKey key) implements ChangeEvent {}

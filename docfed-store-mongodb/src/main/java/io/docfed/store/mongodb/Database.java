@@ -295,7 +295,7 @@ public final class Database implements AutoCloseable {
   }
 
   /** Returns the time of the primary's latest oplog entry. */
-  public BsonTimestamp readOperationTime() {
+  BsonTimestamp readOperationTime() {
     return requireClusterTime(
         describeServer().get("operationTime") instanceof BsonTimestamp time ? time : null);
   }

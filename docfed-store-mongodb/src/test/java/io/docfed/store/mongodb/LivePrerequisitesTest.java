@@ -152,11 +152,14 @@ class LivePrerequisitesTest {
   void refusesAStandaloneServerAndAShardedCluster() throws IOException {
     assertThat(describeProblems(new LiveOrders(MongoServer.getStandalone(), "")))
         .contains("standalone server", "rs.initiate()");
-    MongoServer cluster = MongoServer.startShardedCluster();
+    List<MongoServer> servers =
+        List.of(MongoServer.startShardedCluster(), MongoServer.startSingleMember("--shardsvr"));
     try {
-      assertThat(describeProblems(new LiveOrders(cluster, ""))).contains("sharded cluster");
+      assertThat(servers)
+          .map(server -> describeProblems(new LiveOrders(server, "")))
+          .allMatch(message -> message.contains("sharded cluster"));
     } finally {
-      cluster.kill();
+      servers.forEach(MongoServer::kill);
     }
   }
 }

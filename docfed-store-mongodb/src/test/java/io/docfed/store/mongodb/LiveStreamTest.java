@@ -3,6 +3,7 @@ package io.docfed.store.mongodb;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import io.docfed.model.Deadline;
@@ -172,6 +173,39 @@ class LiveStreamTest {
       assertThat(rereadRows).containsExactly("5|2|7");
       source.delete("orders", 1);
       assertThat(source.readMirror()).isEmpty();
+    }
+  }
+
+  /** Otherwise capture reads each new order again, and steady inserts keep it from committing. */
+  @Test
+  void marksOnlyANestedHeaderAsIncludingItsItems() {
+    try (LiveOrders nested =
+            LiveOrders.loadNested(server, "{id: 1, amount: 1, cart: {items: []}}");
+        LiveOrders flat = LiveOrders.loadFlat(server)) {
+      for (LiveOrders source : List.of(nested, flat)) {
+        source.insert("orders", "{id: 3}");
+        ChangeEvent event = null;
+        while (!(event instanceof ChangeEvent.Upsert upsert)) {
+          event = source.applyNextEvent();
+        }
+        assertThat(upsert.includesItems()).isEqualTo(source.equals(nested));
+      }
+    }
+  }
+
+  @Test
+  void leavesNoCursorOnTheServer() throws InterruptedException {
+    LiveOrders source = LiveOrders.loadFlat(server);
+    List<BsonDocument> listCursors =
+        List.of(
+            BsonDocument.parse("{$currentOp: {idleCursors: true}}"),
+            BsonDocument.parse(
+                "{$match: {ns: '%s.$cmd.aggregate'}}".formatted(source.owner.getName())));
+    MongoDatabase admin = server.getClient().getDatabase("admin");
+    assertThat(admin.aggregate(listCursors)).isNotEmpty();
+    source.close();
+    while (admin.aggregate(listCursors).first() != null) {
+      Thread.sleep(50);
     }
   }
 

@@ -2,14 +2,17 @@ package io.docfed.store.mongodb.capture;
 
 import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.CapturedRow;
+import io.docfed.source.capture.ChangeEvent;
 import io.docfed.store.mongodb.MappedFragment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /** A MongoDB collection, and the fragments that its documents hold. */
 record CapturedCollection(String name, List<FragmentDecoder> decoders) {
@@ -49,6 +52,29 @@ record CapturedCollection(String name, List<FragmentDecoder> decoders) {
 
   void decodeRows(BsonDocument document, BiConsumer<RowKey, CapturedRow> consumer) {
     decoders.forEach(decoder -> decoder.decodeRows(document, consumer));
+  }
+
+  /**
+   * Passes on the events that turn the rows of one image of a document into those of another.
+   *
+   * @param before needs only {@link #listKeyPaths}. Null for an insert
+   * @param after null for a delete
+   */
+  void decodeChange(
+      @Nullable BsonDocument before, @Nullable BsonDocument after, Consumer<ChangeEvent> consumer) {
+    for (FragmentDecoder decoder : decoders) {
+      if (before != null && (after == null || !decoder.hasSameRowKey(before, after))) {
+        consumer.accept(decoder.createRemoval(before));
+      }
+    }
+    if (after != null) {
+      // Either all collections of a source are nested, or none.
+      boolean isNested = decoders.getLast().getFragment().arrayPath() != null;
+      decodeRows(
+          after,
+          (key, row) ->
+              consumer.accept(new ChangeEvent.Upsert(key, row, isNested && key.isHeader())));
+    }
   }
 
   /** Returns whether the index admits only one document for each valid key of the fragment. */

@@ -102,9 +102,7 @@ final class EventDecoder {
       case "insert", "update", "replace", "delete" -> {
         BsonDocument before = type.equals("insert") ? null : requireImage(event, PRE_IMAGE, name);
         BsonDocument after = type.equals("delete") ? null : requireImage(event, POST_IMAGE, name);
-        collection
-            .decoders()
-            .forEach(decoder -> decoder.decodeChange(before, after, heldEvents::add));
+        collection.decodeChange(before, after, heldEvents::add);
       }
       case "createIndexes", "dropIndexes" -> checkIndexes(collection, event);
       default -> throw createDdlError(type, name);

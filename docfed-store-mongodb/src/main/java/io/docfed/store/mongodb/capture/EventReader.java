@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class EventReader implements AutoCloseable {
   private static final int BATCH_SIZE = 2_000;
   private static final int AWAIT_MILLIS = 1_000;
+  private static final BsonString CURSOR_NAMESPACE = new BsonString("$cmd.aggregate");
 
   private static final int CAPPED_POSITION_LOST = 136;
   private static final int INVALID_RESUME_TOKEN = 260;
@@ -42,6 +43,8 @@ final class EventReader implements AutoCloseable {
   private final Database database;
   private final ReadAheadQueue<BsonArray> batches = new ReadAheadQueue<>();
   private final Thread thread;
+  private volatile @Nullable BsonInt64 cursorId;
+  private volatile boolean isClosed;
   private Iterator<BsonValue> events = Collections.emptyIterator();
 
   /** Starts to read. The start has the stage's option resumeAfter or startAtOperationTime. */
@@ -108,14 +111,14 @@ final class EventReader implements AutoCloseable {
     // A getMore's maxTimeMS is its wait for events, so the driver must not add its own.
     MongoDatabase target = database.getDatabase().withTimeout(0, TimeUnit.MILLISECONDS);
     try (ClientSession session = database.getClient().startSession()) {
-      BsonInt64 cursorId =
+      cursorId =
           target
               .runCommand(session, aggregate, BsonDocument.class)
               .getDocument("cursor")
               .getInt64("id");
       BsonDocument getMore =
           new BsonDocument("getMore", cursorId)
-              .append("collection", new BsonString("$cmd.aggregate"))
+              .append("collection", CURSOR_NAMESPACE)
               .append("batchSize", new BsonInt32(BATCH_SIZE))
               .append("maxTimeMS", new BsonInt32(AWAIT_MILLIS));
       while (true) {
@@ -128,8 +131,7 @@ final class EventReader implements AutoCloseable {
     } catch (InterruptedException _) {
       batches.addFailure(database.createUnreachableException("its change stream was closed"));
     } catch (RuntimeException e) {
-      // Closing the stream interrupts the thread, and is no failure to log.
-      batches.addFailure(Thread.interrupted() ? e : translateFailure(e));
+      batches.addFailure(isClosed ? e : translateFailure(e));
     }
   }
 
@@ -158,9 +160,23 @@ final class EventReader implements AutoCloseable {
     batches.wakeUp();
   }
 
-  /** The server ends the cursor with its session, when the client closes. */
   @Override
   public void close() {
+    isClosed = true;
     thread.interrupt();
+    BsonInt64 id = cursorId;
+    if (id == null) {
+      return;
+    }
+    try {
+      database
+          .getDatabase()
+          .withTimeout(1, TimeUnit.SECONDS)
+          .runCommand(
+              new BsonDocument("killCursors", CURSOR_NAMESPACE)
+                  .append("cursors", new BsonArray(List.of(id))));
+    } catch (MongoException _) {
+      // The server ends the cursor when its session expires.
+    }
   }
 }

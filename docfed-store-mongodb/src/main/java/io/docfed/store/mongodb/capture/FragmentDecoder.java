@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDecimal128;
@@ -94,27 +93,13 @@ final class FragmentDecoder {
     consumer.accept(key, mapper.decodeRow(key, row, Set.of()));
   }
 
-  /**
-   * Passes on the events that turn the rows of one image of a document into those of another.
-   *
-   * @param before needs only {@code _id} and the key's properties. Null for an insert
-   * @param after null for a delete
-   */
-  void decodeChange(
-      @Nullable BsonDocument before, @Nullable BsonDocument after, Consumer<ChangeEvent> consumer) {
-    ChangeEvent removal = before == null ? null : createRemoval(before);
-    if (removal != null
-        && (after == null
-            || fragment.arrayPath() != null
-            || !removal.equals(createRemoval(after)))) {
-      consumer.accept(removal);
-    }
-    if (after != null) {
-      decodeRows(after, (key, row) -> consumer.accept(new ChangeEvent.Upsert(key, row)));
-    }
+  /** Returns whether an upsert of the one image's row overwrites all rows of the other. */
+  boolean hasSameRowKey(BsonDocument before, BsonDocument after) {
+    return fragment.arrayPath() == null && createRemoval(before).equals(createRemoval(after));
   }
 
-  private ChangeEvent createRemoval(BsonDocument document) {
+  /** Returns the event that deletes the document's rows. It reads only the keys and {@code _id}. */
+  ChangeEvent createRemoval(BsonDocument document) {
     if (fragment.arrayPath() == null) {
       return new ChangeEvent.Delete(decodeKey(readColumns(document, document), document, ""));
     }

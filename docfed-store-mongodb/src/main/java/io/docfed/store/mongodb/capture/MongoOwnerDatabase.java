@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Creates and resumes the streams of one source. Each has a client of its own. */
 record MongoOwnerDatabase(Source source, List<CapturedCollection> collections)
     implements OwnerDatabase {
+  private static final BsonTimestamp EARLIEST_TIME = new BsonTimestamp(1, 0);
+
   @Override
   public List<String> checkPrerequisites(boolean scansValues) {
     try (Database database = new Database(source)) {
@@ -33,8 +35,8 @@ record MongoOwnerDatabase(Source source, List<CapturedCollection> collections)
       if (!scansValues) {
         return List.of();
       }
-      BsonTimestamp time = database.call(database::readOperationTime);
-      return CollectionReader.createScan(database, collections, () -> time).listInvalidRows();
+      return CollectionReader.createScan(database, collections, () -> EARLIEST_TIME)
+          .listInvalidRows();
     }
   }
 

@@ -95,16 +95,9 @@ record Prerequisites(Database database, List<CapturedCollection> collections) {
     return List.of();
   }
 
-  /** Only some users may ask whether a replica set is a shard. */
-  private boolean isShard(BsonDocument server) {
-    try {
-      return server.containsKey("configsvr")
-          || (server.containsKey("setName")
-              && runAdminCommand("{shardingState: 1}").getBoolean("enabled").getValue());
-    } catch (MongoCommandException e) {
-      rethrowIfAuthorized(e);
-      return false;
-    }
+  /** Only a shard's answer to hello has these. The command shardingState needs a privilege. */
+  private static boolean isShard(BsonDocument server) {
+    return server.containsKey("configsvr") || server.containsKey("isImplicitDefaultMajorityWC");
   }
 
   private static void rethrowIfAuthorized(MongoCommandException failure) {
@@ -113,16 +106,14 @@ record Prerequisites(Database database, List<CapturedCollection> collections) {
     }
   }
 
-  private BsonDocument runAdminCommand(String json) {
-    return database
-        .getClient()
-        .getDatabase("admin")
-        .runCommand(BsonDocument.parse(json), BsonDocument.class);
-  }
-
   private List<String> listMissingPrivileges() {
     BsonDocument status =
-        runAdminCommand("{connectionStatus: 1, showPrivileges: true}").getDocument("authInfo");
+        database
+            .getDatabase()
+            .runCommand(
+                BsonDocument.parse("{connectionStatus: 1, showPrivileges: true}"),
+                BsonDocument.class)
+            .getDocument("authInfo");
     if (status.getArray("authenticatedUsers").isEmpty()) {
       try {
         var _ = database.findCollectionInfo(collections.getFirst().name());
