@@ -3,6 +3,7 @@ package io.docfed.store.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.docfed.store.mysql.protocol.ServerException;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.source.capture.ContinuityException;
@@ -167,6 +168,23 @@ class ChangeStreamTest {
               : "SET binlog_row_value_options = PARTIAL_JSON; UPDATE orders SET amount = 1, j = json_set(j, '$[0]', 2)");
       source.assertDiscontinuity(server.isMariaDb() ? "rolled back" : "PARTIAL_JSON");
       source.assertMirrorEqualsOrders();
+    }
+  }
+
+  /** MySQL forbids such a statement while it has GTIDs. */
+  @Test
+  void neverAppliesTheRowsOfAFailedStatementThatHasWrittenMyisam() throws Exception {
+    try (TestSource source =
+        TestSource.loadOrders(
+            server,
+            "ALTER TABLE orders ADD CHECK (amount < 25); CREATE TABLE audit (a int) ENGINE = MyISAM; CREATE TRIGGER t AFTER UPDATE ON orders FOR EACH ROW INSERT INTO audit VALUES (1)")) {
+      for (String start : List.of("DO 0", "BEGIN; DELETE FROM items")) {
+        try (MysqlConnection owner = server.connect(source.databaseName)) {
+          assertThatThrownBy(() -> owner.execute(start + "; UPDATE orders SET amount = amount + 6 ORDER BY id")).isInstanceOf(ServerException.class);
+          owner.execute("COMMIT");
+        }
+        source.assertMirrorEqualsOrders();
+      }
     }
   }
 

@@ -51,6 +51,8 @@ class ContinuityTest {
           .isInstanceOf(DocfedException.class)
           .hasMessageContaining("read-only");
 
+      assertFailoverResynchronizes(source, TestServer.getShared(product));
+
       server.stop("TERM");
       server.start("--skip-log-bin");
       source.execute(UPDATE);
@@ -71,6 +73,24 @@ class ContinuityTest {
       source.assertMirrorEqualsOrders();
       assertWaitsForVisibility(server, source);
     }
+  }
+
+  /** The source's own server is read-only. The successor has the same tables, and its log may be longer. */
+  private static void assertFailoverResynchronizes(TestSource source, TestServer successor) {
+    TestServer server = source.server;
+    successor.execute("mysql", "CREATE DATABASE %1$s CHARACTER SET utf8mb4; USE %1$s; %2$s".formatted(source.databaseName, TestSource.ORDER_TABLES));
+    source.configure("", "user: root, url: 'mysql://127.0.0.1:%d,127.0.0.1:%d/%s'".formatted(server.getPort(), successor.getPort(), source.databaseName));
+    source.assertResumptionFails("binary log");
+    assertThat(source.readMirror()).contains("1|10");
+
+    source.execute("SET GLOBAL read_only = OFF");
+    assertThatThrownBy(source.getStream()::checkRetainedBytes).hasMessageContaining("does not send its binary log");
+    source.execute(
+        (server.isMariaDb() ? "CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %d" : "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d").formatted(successor.getPort())
+            + "; START REPLICA SQL_THREAD");
+    assertThatThrownBy(source::load).hasMessageContaining("is a replica");
+    source.execute("STOP REPLICA; RESET REPLICA ALL");
+    source.load();
   }
 
   /** The commit is in the binary log, and waits for a replica that does not exist. */

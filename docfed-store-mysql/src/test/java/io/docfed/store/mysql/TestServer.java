@@ -1,5 +1,6 @@
 package io.docfed.store.mysql;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.model.Deadline;
@@ -29,12 +30,13 @@ public final class TestServer implements AutoCloseable {
 
   private static final Map<Product, TestServer> SHARED_SERVERS = new EnumMap<>(Product.class);
 
+  private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+
   private final Product product;
   private final Path program;
   private final Path directory = Files.createTempDirectory("docfed-mysql");
   private final int port = TestPorts.allocatePort();
   private ServerProcess process;
-  private int databaseCount;
 
   private TestServer(Product product, Path program) throws IOException {
     this.product = product;
@@ -174,8 +176,8 @@ public final class TestServer implements AutoCloseable {
   }
 
   /** Returns the name of a new database, in which it has run the statements. */
-  public synchronized String createDatabase(String statements) {
-    String name = "shop" + ++databaseCount;
+  public String createDatabase(String statements) {
+    String name = "shop" + DATABASE_COUNT.incrementAndGet();
     execute(
         "mysql",
         "CREATE DATABASE %1$s CHARACTER SET utf8mb4; USE %1$s; %2$s".formatted(name, statements));

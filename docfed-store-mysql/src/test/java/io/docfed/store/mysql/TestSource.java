@@ -39,6 +39,8 @@ final class TestSource implements AutoCloseable {
       CREATE TABLE items (id bigint, number int, quantity bigint, PRIMARY KEY (id, number));
       INSERT INTO orders (id, amount) VALUES (1, 10), (2, 20); INSERT INTO items VALUES (1, 1, 5), (1, 2, 6), (2, 1, 7);""";
 
+  private record Checkpoint(byte[] position, NavigableMap<RowKey, CapturedRow> rows) {}
+
   final TestServer server;
   final String databaseName;
   final List<String> tokens = new ArrayList<>();
@@ -48,7 +50,7 @@ final class TestSource implements AutoCloseable {
   private Schema schema;
   private OwnerDatabase database;
   private ChangeStream stream;
-  private byte[] position;
+  private final List<Checkpoint> checkpoints = new ArrayList<>();
   private String viewCondition = "";
   private String otherSources = "";
 
@@ -114,6 +116,7 @@ final class TestSource implements AutoCloseable {
   void load() {
     close();
     rows.clear();
+    checkpoints.clear();
     stream = database.createStream(clusterId, Deadline.createUnlimited());
     for (boolean hasNext = true; hasNext; ) {
       hasNext = stream.scanNextRange(rows::put);
@@ -123,8 +126,16 @@ final class TestSource implements AutoCloseable {
 
   /** Continues at the last position with a new stream. */
   void resume() {
+    resumeEarlier(0);
+  }
+
+  /** Continues as if up to so many of the last commits had been lost. */
+  void resumeEarlier(int lostCount) {
     close();
-    stream = database.resumeStream(clusterId, position, Deadline.createUnlimited());
+    checkpoints.subList(Math.max(1, checkpoints.size() - lostCount), checkpoints.size()).clear();
+    rows.clear();
+    rows.putAll(checkpoints.getLast().rows());
+    stream = database.resumeStream(clusterId, checkpoints.getLast().position(), Deadline.createUnlimited());
   }
 
   void passBarrier() {
@@ -154,7 +165,7 @@ final class TestSource implements AutoCloseable {
       case ChangeEvent.Truncate truncate ->
           rows.keySet().removeIf(key -> key.fragmentIndex() == truncate.fragmentIndex());
       case ChangeEvent.Barrier barrier -> tokens.add(barrier.token());
-      case ChangeEvent.Commit commit -> position = commit.position();
+      case ChangeEvent.Commit commit -> checkpoints.add(new Checkpoint(commit.position(), new TreeMap<>(rows)));
     }
   }
 

@@ -65,7 +65,7 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
     return lastChangeEnd;
   }
 
-  /** The caller removes those that have become visible. */
+  /** The caller clears the set. */
   Set<XaId> getCommittingIds() {
     return committingIds;
   }

@@ -94,8 +94,9 @@ final class CommitProgress {
   }
 
   /** Waits until none of the transactions is prepared any more, and empties the set. */
-  static void awaitXaCommits(MysqlConnection connection, Set<XaId> ids) throws IOException {
+  static boolean awaitXaCommits(MysqlConnection connection, Set<XaId> ids) throws IOException {
     waitUntilVisible(() -> removeFinished(connection, ids));
+    return true;
   }
 
   /** Waits for a while until the transactions have ended, and returns those that have not. */
@@ -106,7 +107,8 @@ final class CommitProgress {
     return remainingIds;
   }
 
-  private static boolean removeFinished(MysqlConnection connection, Set<XaId> ids)
+  /** Returns whether none of the ids is left. */
+  static boolean removeFinished(MysqlConnection connection, Set<XaId> ids)
       throws IOException {
     if (!ids.isEmpty()) {
       ids.retainAll(XaId.listPrepared(connection));

@@ -1,5 +1,8 @@
 package io.docfed.store.mysql.capture;
 
+import java.util.Set;
+import java.util.HashSet;
+import io.docfed.store.mysql.binlog.XaId;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.id.IdList;
 import io.docfed.source.capture.CapturedRow;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MysqlChangeStream implements ChangeStream {
   private static final int MAX_COMMITTING_ID_COUNT = 10_000;
+  private static final Duration XA_COMMIT_TIMEOUT = Duration.ofMillis(200);
   private static final int MAX_STALLED_CHECK_COUNT = 5;
 
   /** Other databases' events must not keep capture from its barriers and commits. */
@@ -38,6 +42,10 @@ final class MysqlChangeStream implements ChangeStream {
   private final WatchedTables tables;
   private final ChangeDecoder decoder;
   private final TableScan<ControlConnection> scan;
+
+  /** Delivered XA transactions that stay listed as prepared. The id may be a later one's, so only reads wait for them. */
+  private final Set<XaId> unconfirmedIds = new HashSet<>();
+
   private @Nullable BinlogOffset visibleEnd;
 
   /** The status checks since the last event, in each of which the log had more. */
@@ -100,7 +108,8 @@ final class MysqlChangeStream implements ChangeStream {
           if (!end.equals(visibleEnd)) {
             CommitProgress.awaitVisibility(connection, end);
           }
-          CommitProgress.awaitXaCommits(connection, decoder.getCommittingIds());
+          unconfirmedIds.addAll(CommitProgress.drainPrepared(connection, decoder.getCommittingIds(), XA_COMMIT_TIMEOUT));
+          decoder.getCommittingIds().clear();
           return true;
         });
     visibleEnd = end;
@@ -139,6 +148,7 @@ final class MysqlChangeStream implements ChangeStream {
             .filter(candidate -> candidate.getFragmentIndex() == fragmentIndex)
             .findFirst()
             .orElseThrow();
+    control.call(connection -> CommitProgress.awaitXaCommits(connection, unconfirmedIds));
     BiConsumer<RowKey, CapturedRow> filter =
         (key, row) -> {
           if (key.id() != null && ids.contains(key.id())) {
@@ -170,6 +180,7 @@ final class MysqlChangeStream implements ChangeStream {
     if (control.call(ServerSettings::isReplica)) {
       throw control.getDatabase().createUnreachable("it has become a replica or read-only");
     }
+    control.call(connection -> CommitProgress.removeFinished(connection, unconfirmedIds));
     control.call(this::verifyDefinitions);
     return 0;
   }
