@@ -21,6 +21,13 @@
     </dependency>
     <dependency>
       <groupId>io.docfed</groupId>
+      <artifactId>docfed-source</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.docfed</groupId>
       <artifactId>docfed-test-support</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

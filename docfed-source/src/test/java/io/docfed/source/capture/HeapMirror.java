@@ -19,6 +19,9 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Follows a live source's database into a map, for the tests of a {@link CaptureProvider}. */
 public class HeapMirror implements AutoCloseable {
+  /** The mirror at the end of a transaction. */
+  public record Checkpoint(byte[] position, NavigableMap<RowKey, CapturedRow> rows) {}
+
   /** The delivered barriers, except those of {@link #passBarrier}. */
   public final List<String> tokens = new ArrayList<>();
 
@@ -62,6 +65,18 @@ public class HeapMirror implements AutoCloseable {
   public void resume() {
     close();
     stream = database.resumeStream(clusterId, position, Deadline.createUnlimited());
+  }
+
+  public Checkpoint createCheckpoint() {
+    return new Checkpoint(position, new TreeMap<>(rows));
+  }
+
+  /** Continues as if the later commits had been lost. */
+  public void resumeAt(Checkpoint checkpoint) {
+    position = checkpoint.position();
+    rows.clear();
+    rows.putAll(checkpoint.rows());
+    resume();
   }
 
   public void passBarrier() {

@@ -3,12 +3,12 @@ package io.docfed.store.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.docfed.store.mysql.protocol.ServerException;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.store.mysql.TestServer.Product;
 import io.docfed.store.mysql.protocol.MysqlConnection;
+import io.docfed.store.mysql.protocol.ServerException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -180,7 +180,10 @@ class ChangeStreamTest {
             "ALTER TABLE orders ADD CHECK (amount < 25); CREATE TABLE audit (a int) ENGINE = MyISAM; CREATE TRIGGER t AFTER UPDATE ON orders FOR EACH ROW INSERT INTO audit VALUES (1)")) {
       for (String start : List.of("DO 0", "BEGIN; DELETE FROM items")) {
         try (MysqlConnection owner = server.connect(source.databaseName)) {
-          assertThatThrownBy(() -> owner.execute(start + "; UPDATE orders SET amount = amount + 6 ORDER BY id")).isInstanceOf(ServerException.class);
+          assertThatThrownBy(
+                  () ->
+                      owner.execute(start + "; UPDATE orders SET amount = amount + 6 ORDER BY id"))
+              .isInstanceOf(ServerException.class);
           owner.execute("COMMIT");
         }
         source.assertMirrorEqualsOrders();

@@ -75,18 +75,31 @@ class ContinuityTest {
     }
   }
 
-  /** The source's own server is read-only. The successor has the same tables, and its log may be longer. */
+  /**
+   * The source's own server is read-only. The successor has the same tables, and its log may be
+   * longer.
+   */
   private static void assertFailoverResynchronizes(TestSource source, TestServer successor) {
     TestServer server = source.server;
-    successor.execute("mysql", "CREATE DATABASE %1$s CHARACTER SET utf8mb4; USE %1$s; %2$s".formatted(source.databaseName, TestSource.ORDER_TABLES));
-    source.configure("", "user: root, url: 'mysql://127.0.0.1:%d,127.0.0.1:%d/%s'".formatted(server.getPort(), successor.getPort(), source.databaseName));
+    successor.execute(
+        "mysql",
+        "CREATE DATABASE %1$s CHARACTER SET utf8mb4; USE %1$s; %2$s"
+            .formatted(source.databaseName, TestSource.ORDER_TABLES));
+    source.configure(
+        "",
+        "user: root, url: 'mysql://127.0.0.1:%d,127.0.0.1:%d/%s'"
+            .formatted(server.getPort(), successor.getPort(), source.databaseName));
     source.assertResumptionFails("binary log");
     assertThat(source.readMirror()).contains("1|10");
 
     source.execute("SET GLOBAL read_only = OFF");
-    assertThatThrownBy(source.getStream()::checkRetainedBytes).hasMessageContaining("does not send its binary log");
+    assertThatThrownBy(source.getStream()::checkRetainedBytes)
+        .hasMessageContaining("does not send its binary log");
     source.execute(
-        (server.isMariaDb() ? "CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %d" : "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d").formatted(successor.getPort())
+        (server.isMariaDb()
+                    ? "CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %d"
+                    : "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d")
+                .formatted(successor.getPort())
             + "; START REPLICA SQL_THREAD");
     assertThatThrownBy(source::load).hasMessageContaining("is a replica");
     source.execute("STOP REPLICA; RESET REPLICA ALL");

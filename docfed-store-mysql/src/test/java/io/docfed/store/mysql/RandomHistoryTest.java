@@ -1,6 +1,5 @@
 package io.docfed.store.mysql;
 
-import io.docfed.source.capture.ContinuityException;
 import io.docfed.store.mysql.TestServer.Product;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.ServerException;
@@ -10,7 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Seeded histories of interleaved transactions on a real server, with streams that resume at any earlier position. Each session has ids of its own, so none waits for another.
+ * Seeded histories of interleaved transactions on a real server, with streams that resume at any
+ * earlier position. Each session has ids of its own, so none waits for another.
  */
 class RandomHistoryTest {
   private static final int SESSION_COUNT = 3;
@@ -74,7 +74,8 @@ class RandomHistoryTest {
         (switch (state) {
               case IDLE -> choice == 0 ? "BEGIN" : "XA START '@'";
               case OPEN -> choice == 0 ? "ROLLBACK" : "COMMIT";
-              case XA_OPEN -> "XA END '@'; " + (choice == 0 ? "XA COMMIT '@' ONE PHASE" : "XA PREPARE '@'");
+              case XA_OPEN ->
+                  "XA END '@'; " + (choice == 0 ? "XA COMMIT '@' ONE PHASE" : "XA PREPARE '@'");
               case XA_PREPARED -> choice == 0 ? "XA ROLLBACK '@'" : "XA COMMIT '@'";
             })
             .replace("@", String.valueOf(index)));
@@ -98,7 +99,10 @@ class RandomHistoryTest {
           default -> "INSERT INTO items VALUES (@, #, #), (@, # + 3, 1)";
         };
     try {
-      session.execute(statement.replace("@", String.valueOf(id)).replace("#", String.valueOf(random.nextInt(8))));
+      session.execute(
+          statement
+              .replace("@", String.valueOf(id))
+              .replace("#", String.valueOf(random.nextInt(8))));
     } catch (ServerException e) {
       if (!e.getState().startsWith("23") && e.getNumber() != 3819) {
         throw e;

@@ -108,8 +108,7 @@ final class CommitProgress {
   }
 
   /** Returns whether none of the ids is left. */
-  static boolean removeFinished(MysqlConnection connection, Set<XaId> ids)
-      throws IOException {
+  static boolean removeFinished(MysqlConnection connection, Set<XaId> ids) throws IOException {
     if (!ids.isEmpty()) {
       ids.retainAll(XaId.listPrepared(connection));
     }

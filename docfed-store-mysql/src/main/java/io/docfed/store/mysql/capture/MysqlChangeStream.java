@@ -1,8 +1,5 @@
 package io.docfed.store.mysql.capture;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.docfed.store.mysql.binlog.XaId;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.id.IdList;
 import io.docfed.source.capture.CapturedRow;
@@ -16,12 +13,15 @@ import io.docfed.store.mysql.MappedTable;
 import io.docfed.store.mysql.amendment.LedgerTable;
 import io.docfed.store.mysql.binlog.BinlogEvent;
 import io.docfed.store.mysql.binlog.BinlogOffset;
+import io.docfed.store.mysql.binlog.XaId;
 import io.docfed.store.mysql.catalog.Table;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.ServerException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,10 @@ final class MysqlChangeStream implements ChangeStream {
   private final ChangeDecoder decoder;
   private final TableScan<ControlConnection> scan;
 
-  /** Delivered XA transactions that stay listed as prepared. The id may be a later one's, so only reads wait for them. */
+  /**
+   * Delivered XA transactions that stay listed as prepared. The id may be a later one's, so only
+   * reads wait for them.
+   */
   private final Set<XaId> unconfirmedIds = new HashSet<>();
 
   private @Nullable BinlogOffset visibleEnd;
@@ -108,7 +111,9 @@ final class MysqlChangeStream implements ChangeStream {
           if (!end.equals(visibleEnd)) {
             CommitProgress.awaitVisibility(connection, end);
           }
-          unconfirmedIds.addAll(CommitProgress.drainPrepared(connection, decoder.getCommittingIds(), XA_COMMIT_TIMEOUT));
+          unconfirmedIds.addAll(
+              CommitProgress.drainPrepared(
+                  connection, decoder.getCommittingIds(), XA_COMMIT_TIMEOUT));
           decoder.getCommittingIds().clear();
           return true;
         });
