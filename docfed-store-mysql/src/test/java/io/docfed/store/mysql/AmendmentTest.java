@@ -113,16 +113,19 @@ class AmendmentTest {
     writer.finishPrepared("first", true);
     assertThat(source.readMirror()).contains("1|10");
 
-    prepareUpdate("second");
+    prepareUpdate("later");
     assertThat(writer.tryUpdateLedger(List.of(), List.of(new LedgerEntry("other", "")))).isTrue();
     assertThat(writer.tryUpdateLedger(List.of(new LedgerEntry("other", "x")), List.of())).isFalse();
     assertThat(writer.tryUpdateLedger(List.of(new LedgerEntry("other", "")), List.of())).isTrue();
+    LedgerEntry record = new LedgerEntry(LedgerEntry.RECORD_PREFIX + "1", "");
+    assertThat(writer.tryUpdateLedger(List.of(), List.of(record))).isTrue();
+    assertThat(writer.readRecords(LedgerEntry.RECORD_PREFIX)).containsExactly(record);
     source.resume();
     // The first writer stays silent, like a paused node.
     try (OwnerWriter successor = source.getDatabase().openWriter()) {
       while (!successor.listPreparedNames().isEmpty()) {
         try {
-          successor.finishPrepared("second", true);
+          successor.finishPrepared("later", true);
         } catch (DocfedException e) {
           assertThat(e).hasMessageContaining("still holds");
           Thread.sleep(500);
@@ -130,8 +133,8 @@ class AmendmentTest {
       }
     }
     assertThat(source.readMirror()).contains("1|11");
-    assertThat(source.tokens).containsExactly("second");
-    assertThat(source.getStream().readLedger()).containsExactly(new LedgerEntry("second", "é"));
+    assertThat(source.tokens).containsExactly("later");
+    assertThat(source.getStream().readLedger()).containsExactly(new LedgerEntry("later", "é"));
   }
 
   @Test
