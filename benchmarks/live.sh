@@ -143,7 +143,7 @@ copy_servers() {
 }
 
 start_federation() {
-  run_driver federation "$@" <"$root/examples/customs/federation.yaml" >"$scratch_directory/federation.yaml"
+  run_driver federation "$@" <"${federation_file:-$root/examples/customs/federation.yaml}" >"$scratch_directory/federation.yaml"
   rm -rf "$scratch_directory/cluster"
   start_docfed "$scratch_directory/federation.yaml" "$scratch_directory/cluster" --no-warm-up --source-heap 4g
 }
@@ -195,7 +195,7 @@ measure_owner_cost() {
   cores=$(IFS=, && echo "${core_list[*]:owner_core_count}")
   for mode in {1..3}{replica,logical}; do
     start_owner_servers "$loaded_directory" -c "wal_level=${mode:1}"
-    [[ ${mode:1} == replica ]] || start_federation --live --no-views --only-source tariff
+    [[ ${mode:1} == replica ]] || federation_file=$config_directory/tariff-only.yaml start_federation --live --only-source tariff
     echo -n "wal_level ${mode:1}, "
     run_driver owners --only-source tariff --clients 32 --warm-up "$((duration / 3))" --duration "$duration"
     if [[ ${mode:1} == logical ]]; then
