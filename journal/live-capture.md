@@ -33,7 +33,7 @@ Everything else is a case of this:
 | Resynchronization | the same, and the mirror's rows that the batch lacks are deleted. One commit |
 | `TRUNCATE` | the mirror's rows of that fragment that the batch lacks are deleted |
 | An omitted TOAST value | taken from the batch, the old tuple or the mirror's row with the same key. Otherwise, as after a key update, the row is read again |
-| A header enters a partition's view | its items are read again, if the source has ever withheld an item |
+| A header enters a partition's view | its items are read again, if its id is in the range of the withheld items |
 
 ## States
 
@@ -66,7 +66,7 @@ The log holds, for each source: a sequence number, the lease holder, the stream 
 | The first load's consistency | short statements, and the stream on top | The slot's exported snapshot is simpler, but holds `ACCESS SHARE` for the whole load. An owner's `ALTER TABLE` would queue behind it, and all its traffic behind that |
 | Resuming a load | it starts over | Logging the stream unpublished would make it resumable, at the cost of a second kind of commit. It matters from loads of about an hour |
 | `pgoutput` protocol | 1, whole transactions | 2 streams open transactions and halves the delay of a huge one, but needs a spool for each, with aborted subtransactions |
-| Items without a header | withheld, and one bit says whether any exist | Trusting a foreign key: owners disable triggers for bulk loads. Rereading for every new header: the batch closes only after a round trip without an insert |
+| Items without a header | withheld, and one id range covers them | Trusting a foreign key: owners disable triggers for bulk loads. Rereading for every new header: the batch closes only after a round trip without an insert |
 | Invalid rows | checked at the mediator, before a view or a plan is chosen | In the source node: a view answers without calling it |
 | One id in two partitions | the second header is withheld | Keeping both needs the check in every query and view. The cost is that an insert waits for the other partitions' mirrors |
 | A large commit in views | their slices are built again | Opening a gap for each document needs all ids on the heap |
@@ -75,6 +75,7 @@ The log holds, for each source: a sequence number, the lease holder, the stream 
 ## What went wrong
 
 - The simulation found that truncating a partition's header table forgot the invalid items of a header that the same batch inserted again (L6), and that a deposed loader crashed on a mirror that its successor had filled.
+- One bit first said whether any item was withheld. With it set, a few hundred new headers a second kept every batch from closing: each round compared the growing batch, and more headers arrived meanwhile. Now only ids in the range are read again, and later rounds skip the comparison. Random ids at thousands a second can still starve it; that needs a commit at the earlier position, with the later events in a second batch.
 - An unknown outcome of a lease renewal first ended the session. On an overloaded machine that discarded a load after 110 s. A request without a change is now repeated instead. The simulation then found that such a request could log a new slot's position while the session kept acknowledging beyond it (L4).
 - Replacing the control connection every 2 s cost 65% of a core in PostgreSQL for 33 idle databases, mostly for new sessions. Only a probe of one query is reopened now. Its cost is not measured.
 - A commit of a million documents left a revision object for each on the mirror's heap, and wrote each in its own store transaction. `RevisionGroup` keeps the ids only: 377 MB of live heap became 90 MB, and 66 s became 33 s.

@@ -2,6 +2,7 @@ package io.docfed.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -92,6 +93,12 @@ final class CaptureSession implements AutoCloseable {
   /** The time of the newest barrier in the batch. */
   private @Nullable LeaderTime freshAsOf;
 
+  /**
+   * Null until the batch has read documents again. Then the headers since, which may be new. Reading
+   * them without a comparison keeps each round short, so that one ends without a further header.
+   */
+  private @Nullable Set<DocumentId> unreadIds;
+
   private IdList knownSharedIds = IdList.EMPTY;
   private long nextCommitNanos;
   private long nextStatusNanos;
@@ -117,7 +124,7 @@ final class CaptureSession implements AutoCloseable {
           "Source {} needs a resynchronization: {}", environment.source(), resynchronizationReason);
     }
     position = checkpoint.position();
-    state = new BatchComparison.State(lease.readInitialCondition(), checkpoint.hasHiddenItems());
+    state = new BatchComparison.State(lease.readInitialCondition(), checkpoint.hiddenIds());
     isPositionLogged = position.length > 0 && resynchronizationReason == null;
     isScanning = !isPositionLogged;
     resolver = amendments.bindCluster(checkpoint.clusterId());
@@ -238,7 +245,7 @@ final class CaptureSession implements AutoCloseable {
       boolean isFull =
           batch.getByteCount() >= environment.limits().batchBytes()
               || eventCount >= MAX_EVENTS_PER_STEP / 2;
-      if (eventCount == MAX_EVENTS_PER_STEP || (isFull && isCommittable())) {
+      if (eventCount == MAX_EVENTS_PER_STEP || ((isFull || unreadIds != null) && isCommittable())) {
         return;
       }
     }
@@ -254,6 +261,10 @@ final class CaptureSession implements AutoCloseable {
           batch.upsertRow(upsert.key(), upsert.row());
         }
         attempts.recordEvent(upsert.key(), false);
+        DocumentId id = upsert.key().id();
+        if (unreadIds != null && id != null && upsert.key().isHeader() && state.mayHaveHiddenItems(id)) {
+          unreadIds.add(id);
+        }
       }
       case ChangeEvent.Delete delete -> {
         batch.deleteRow(delete.key());
@@ -308,7 +319,8 @@ final class CaptureSession implements AutoCloseable {
     stream.verifyContinuity();
     IdList incompleteIds;
     try {
-      incompleteIds = compareAndCommit();
+      incompleteIds =
+          unreadIds == null || unreadIds.isEmpty() ? compareAndCommit() : IdList.copyOf(unreadIds);
     } catch (CaptureWriter.ConflictException _) {
       return;
     } catch (DocfedException e) {
@@ -317,6 +329,7 @@ final class CaptureSession implements AutoCloseable {
     }
     if (!incompleteIds.isEmpty()) {
       rereadDocuments(incompleteIds);
+      unreadIds = batch.isFullScan() ? null : new HashSet<>();
       nextCommitNanos = environment.clock().getAsLong();
       return;
     }
@@ -329,6 +342,7 @@ final class CaptureSession implements AutoCloseable {
     batch.close();
     batch = new Batch(environment.limits().batch(), false);
     freshAsOf = null;
+    unreadIds = null;
     knownSharedIds = IdList.EMPTY;
     MirrorCondition condition = state.condition();
     if (condition.hasUnlistedRows()
@@ -415,7 +429,7 @@ final class CaptureSession implements AutoCloseable {
     MirrorCondition condition = result.state().condition().withAvailability(isAvailable);
     boolean changesCondition = isFirstLoad() || !condition.equals(state.condition());
     BatchComparison.State next =
-        new BatchComparison.State(condition, result.state().hasHiddenItems());
+        new BatchComparison.State(condition, result.state().hiddenIds());
     CaptureRequest.Change change =
         body == null && !changesCondition
             ? null
@@ -436,7 +450,7 @@ final class CaptureSession implements AutoCloseable {
     return new Checkpoint(
         lease.getCheckpoint().clusterId(),
         position,
-        next.hasHiddenItems(),
+        next.hiddenIds(),
         attempts.listForCheckpoint(),
         false);
   }

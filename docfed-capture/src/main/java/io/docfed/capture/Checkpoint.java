@@ -1,5 +1,7 @@
 package io.docfed.capture;
 
+import io.docfed.model.id.IdRange;
+import org.jspecify.annotations.Nullable;
 import io.docfed.capture.mirror.BatchComparison;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
@@ -12,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * @param clusterId see {@link OwnerDatabase#createStream}
  * @param position that of the last captured transaction, or empty before the first load
- * @param hasHiddenItems see {@link BatchComparison.State}
+ * @param hiddenIds see {@link BatchComparison.State}
  * @param attemptIds the amendments' attempts that may have committed, and have no echo up to the
  *     position
  * @param isOutdated whether a restore has replayed later commits on the mirror
@@ -20,7 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public record Checkpoint(
     long clusterId,
     byte[] position,
-    boolean hasHiddenItems,
+    @Nullable IdRange hiddenIds,
     List<String> attemptIds,
     boolean isOutdated) {
   /** Returns the checkpoint from which capture resynchronizes, whatever its database holds. */
@@ -28,7 +30,7 @@ public record Checkpoint(
     Checkpoint old = decode(encoded);
     return old.position.length == 0
         ? encoded
-        : new Checkpoint(old.clusterId, old.position, true, old.attemptIds, true).encode();
+        : new Checkpoint(old.clusterId, old.position, IdRange.ALL, old.attemptIds, true).encode();
   }
 
   byte[] encode() {
@@ -36,7 +38,8 @@ public record Checkpoint(
         output -> {
           output.writeSignedVarLong(clusterId);
           output.writeByteArray(position);
-          output.writeBoolean(hasHiddenItems);
+          output.writeBoolean(hiddenIds != null);
+ if (hiddenIds != null) { hiddenIds.write(output); }
           Codecs.writeList(output, attemptIds, (id, _) -> output.writeString(id));
           output.writeBoolean(isOutdated);
         });
@@ -46,13 +49,13 @@ public record Checkpoint(
   static Checkpoint decode(byte[] encoded) {
     if (encoded.length == 0) {
       return new Checkpoint(
-          ThreadLocalRandom.current().nextLong(), new byte[0], false, List.of(), false);
+          ThreadLocalRandom.current().nextLong(), new byte[0], null, List.of(), false);
     }
     ByteReader input = new ByteReader(encoded);
     return new Checkpoint(
         input.readSignedVarLong(),
         input.readByteArray(),
-        input.readBoolean(),
+        input.readBoolean() ? IdRange.read(input) : null,
         Codecs.readList(input, ByteReader::readString),
         input.getRemaining() > 0 && input.readBoolean());
   }

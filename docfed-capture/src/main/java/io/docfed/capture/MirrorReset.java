@@ -28,7 +28,7 @@ final class MirrorReset {
     }
     lease.setPhase(CaptureStatus.Phase.LOADING, "");
     lease.commit(
-        new Checkpoint(checkpoint.clusterId(), new byte[0], false, checkpoint.attemptIds(), false),
+        new Checkpoint(checkpoint.clusterId(), new byte[0], null, checkpoint.attemptIds(), false),
         null,
         new CaptureRequest.Change(
             new CommitRecord.Import(

@@ -310,7 +310,7 @@ final class SimulatedDatabase implements OwnerDatabase {
   /** Loses the last transactions, and keeps the slots. */
   void restoreBackup() {
     if (changeLog.size() > 1) {
-      int size = Math.max(1, changeLog.size() - random.nextInt(10));
+      int size = Math.max(1, changeLog.size() - random.nextInt(random.nextBoolean() ? 10 : 150));
       changeLog.subList(size, changeLog.size()).clear();
       rows = transactionsById.get(changeLog.getLast()).rows();
       preparedNames = transactionsById.get(changeLog.getLast()).preparedNames();

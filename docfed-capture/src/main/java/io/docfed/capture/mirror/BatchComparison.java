@@ -41,10 +41,14 @@ public final class BatchComparison {
   /**
    * The mirror's state besides its rows.
    *
-   * @param hasHiddenItems whether the database may have items without a header that the source
-   *     selects. Otherwise a new header has no items outside its batch
+   * @param hiddenIds has the id of each item in the database without a header that the source
+   *     selects, or is null if there is none. Any other new header has no items outside its batch
    */
-  public record State(MirrorCondition condition, boolean hasHiddenItems) {}
+  public record State(MirrorCondition condition, @Nullable IdRange hiddenIds) {
+    public boolean mayHaveHiddenItems(DocumentId id) {
+      return hiddenIds != null && hiddenIds.contains(id);
+    }
+  }
 
   /**
    * The outcome of a pass.
@@ -61,7 +65,7 @@ public final class BatchComparison {
       return new Result(
           new State(
               invalidRows.toCondition(state.condition().isAvailable()),
-              state.hasHiddenItems() || other.state.hasHiddenItems()),
+              spanRanges(state.hiddenIds(), other.state.hiddenIds())),
           incompleteIds.union(other.incompleteIds),
           Math.min(checkedSnapshot, other.checkedSnapshot));
     }
@@ -79,7 +83,8 @@ public final class BatchComparison {
   private final IdRange range;
   private final PeekingIterator<Map.Entry<RowKey, RowState>> rows;
   private final IdList.Builder incompleteIds = new IdList.Builder(0);
-  private boolean hasHiddenItems;
+  private @Nullable IdRange hiddenIds;
+  private boolean hasRemovedInvalidHeaders;
   private long firstCheckedSnapshot = CaptureRequest.UNCHECKED;
 
   /** Those of the current ids that other partitions hold, as of checkedSnapshot. Read on demand. */
@@ -113,14 +118,15 @@ public final class BatchComparison {
     hidesItems = source.views().getFirst().listsAllDocuments() && source.views().size() > 1;
     invalidRows =
         new InvalidRows(batch.isFullScan() ? MirrorCondition.NOT_LOADED : state.condition());
-    hasHiddenItems = state.hasHiddenItems() && !batch.isFullScan();
+    hiddenIds = batch.isFullScan() ? null : state.hiddenIds();
     rows = Iterators.peekingIterator(batch.listRows(range));
     this.range = range;
   }
 
   public Result compareRows() {
     if (batch.replacesFragment(Schema.HEADER_INDEX)) {
-      hasHiddenItems |= invalidRows.removeRows(RowKey::isHeader);
+      hasRemovedInvalidHeaders = invalidRows.removeRows(RowKey::isHeader);
+      hiddenIds = hasRemovedInvalidHeaders ? IdRange.ALL : hiddenIds;
     }
     invalidRows.removeRows(key -> batch.replacesFragment(key.fragmentIndex()));
     while (rows.hasNext() && rows.peek().getKey().id() == null) {
@@ -132,7 +138,7 @@ public final class BatchComparison {
     return new Result(
         new State(
             invalidRows.toCondition(initialState.condition().isAvailable()),
-            hasHiddenItems && hidesItems),
+            hidesItems ? hiddenIds : null),
         incompleteIds.build(),
         firstCheckedSnapshot);
   }
@@ -214,12 +220,12 @@ public final class BatchComparison {
         after = null;
       }
       if (after == null) {
-        hasHiddenItems |= wasInvalid && !invalidRows.containsKey(key);
+        addHiddenIdIf(wasInvalid && !invalidRows.containsKey(key), id);
       } else if (before == null
           && hidesItems
           && !batch.isFullScan()
           && !state.includesItems()
-          && (hasHiddenItems || wasInvalid)) {
+          && (initialState.mayHaveHiddenItems(id) || hasRemovedInvalidHeaders || wasInvalid)) {
         incompleteIds.add(id);
       }
     }
@@ -300,7 +306,17 @@ public final class BatchComparison {
     hasItems |=
         invalidRows.removeRows(key -> key.fragmentIndex() == fragmentIndex && id.equals(key.id()));
     // The items of an invalid header are read again in any case.
-    hasHiddenItems |= hasItems && !invalidRows.containsKey(RowKey.ofHeader(id));
+    addHiddenIdIf(hasItems && !invalidRows.containsKey(RowKey.ofHeader(id)), id);
+  }
+
+  private void addHiddenIdIf(boolean isHidden, DocumentId id) {
+    if (isHidden) {
+      hiddenIds = spanRanges(hiddenIds, IdRange.closed(id, id));
+    }
+  }
+
+  private static @Nullable IdRange spanRanges(@Nullable IdRange first, @Nullable IdRange second) {
+    return first == null ? second : second == null ? first : first.span(second);
   }
 
   /** Returns the row that the mirror holds afterwards, or null, and lists an invalid one. */

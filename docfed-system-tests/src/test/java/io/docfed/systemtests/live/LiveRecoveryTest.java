@@ -3,6 +3,9 @@ package io.docfed.systemtests.live;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.model.Deadline;
@@ -363,6 +366,35 @@ class LiveRecoveryTest {
       cluster.execute(
           "stock",
           "UPDATE lines SET quantity = 3 WHERE order_id = 5 AND number IN (1, 700, 44000)");
+      cluster.assertMirrorsEqualDatabases();
+    }
+  }
+
+  @Test
+  void commitsWhileNewHeadersKeepArrivingAmongItemsWithoutOne() throws Exception {
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    try (LiveCluster cluster = LiveCluster.start();
+        Connection owner = cluster.databases().getServer().connect("south")) {
+      cluster.execute("south", "INSERT INTO tags VALUES (2000, 'early'), (2300, 'early')");
+      cluster.assertMirrorsEqualDatabases();
+      FutureTask<Boolean> inserts =
+          new FutureTask<>(
+              () -> {
+                for (long id = 2000; isRunning.get(); id++) {
+                  Sql.of("INSERT INTO orders (order_id) VALUES ({})", id).execute(owner);
+                  LockSupport.parkNanos(500_000);
+                }
+                return true;
+              });
+      Thread.startVirtualThread(inserts);
+      try {
+        Polling.waitUntil(
+            "a later header is visible",
+            () -> cluster.getClient().getDocument("orders", 3000).status() == 200);
+      } finally {
+        isRunning.set(false);
+      }
+      assertThat(inserts.get()).isTrue();
       cluster.assertMirrorsEqualDatabases();
     }
   }
