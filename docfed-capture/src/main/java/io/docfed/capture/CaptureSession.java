@@ -2,7 +2,6 @@ package io.docfed.capture;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -32,6 +31,7 @@ import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -94,8 +94,9 @@ final class CaptureSession implements AutoCloseable {
   private @Nullable LeaderTime freshAsOf;
 
   /**
-   * Null until the batch has read documents again. Then the headers since, which may be new. Reading
-   * them without a comparison keeps each round short, so that one ends without a further header.
+   * Null until the batch has read documents again. Then the headers since, which may be new.
+   * Reading them without a comparison keeps each round short, so that one ends without a further
+   * header.
    */
   private @Nullable Set<DocumentId> unreadIds;
 
@@ -262,7 +263,10 @@ final class CaptureSession implements AutoCloseable {
         }
         attempts.recordEvent(upsert.key(), false);
         DocumentId id = upsert.key().id();
-        if (unreadIds != null && id != null && upsert.key().isHeader() && state.mayHaveHiddenItems(id)) {
+        if (unreadIds != null
+            && id != null
+            && upsert.key().isHeader()
+            && state.mayHaveHiddenItems(id)) {
           unreadIds.add(id);
         }
       }
@@ -428,8 +432,7 @@ final class CaptureSession implements AutoCloseable {
       BatchComparison.Result result, CommitRecord.@Nullable Body body, boolean isAvailable) {
     MirrorCondition condition = result.state().condition().withAvailability(isAvailable);
     boolean changesCondition = isFirstLoad() || !condition.equals(state.condition());
-    BatchComparison.State next =
-        new BatchComparison.State(condition, result.state().hiddenIds());
+    BatchComparison.State next = new BatchComparison.State(condition, result.state().hiddenIds());
     CaptureRequest.Change change =
         body == null && !changesCondition
             ? null

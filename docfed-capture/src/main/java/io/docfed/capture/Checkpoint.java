@@ -1,13 +1,13 @@
 package io.docfed.capture;
 
-import io.docfed.model.id.IdRange;
-import org.jspecify.annotations.Nullable;
 import io.docfed.capture.mirror.BatchComparison;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
 import io.docfed.source.capture.OwnerDatabase;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where capture continues. Its encoding is a stored format.
@@ -39,7 +39,9 @@ public record Checkpoint(
           output.writeSignedVarLong(clusterId);
           output.writeByteArray(position);
           output.writeBoolean(hiddenIds != null);
- if (hiddenIds != null) { hiddenIds.write(output); }
+          if (hiddenIds != null) {
+            hiddenIds.write(output);
+          }
           Codecs.writeList(output, attemptIds, (id, _) -> output.writeString(id));
           output.writeBoolean(isOutdated);
         });

@@ -104,6 +104,7 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
   private final Set<Source> sourcesWithNewerAmendments = new HashSet<>();
 
   private int divergenceCount;
+  private long nextSharedId = 10_000;
   private boolean hasPassedEarly;
   private boolean injectsFaults = true;
   private long nanos;
@@ -221,7 +222,7 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
    */
   int run() {
     try {
-      for (int step = 0; step < (hasAmendments ? 550 : 400); step++) {
+      for (int step = 0; step < (hasAmendments ? 900 : 400); step++) {
         runRandomNode();
         injectFault();
       }
@@ -378,6 +379,11 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
         if (hasAmendments && random.nextInt(2) == 0) {
           injectLoss();
         }
+      }
+      case 10, 11, 12, 13, 14, 15 -> {
+        DocumentId id = DocumentId.of(nextSharedId++);
+        List.of("north", "south")
+            .forEach(name -> databases.get(FEDERATION.findSource(name)).insertHeader(id));
       }
       case 2 -> drawDatabase().rewriteRows();
       case 3, 4 -> nodes.get(random.nextInt(nodes.size())).stopSession();

@@ -208,6 +208,14 @@ final class SimulatedDatabase implements OwnerDatabase {
     }
   }
 
+  /** Inserts an id that random transactions never draw. */
+  void insertHeader(DocumentId id) {
+    List<ChangeEvent> events = new ArrayList<>();
+    rows = new TreeMap<>(rows);
+    upsertRow(RowKey.ofHeader(id), Row.of(null, source.name(), "text", 1L), Set.of(), events);
+    append(events);
+  }
+
   private void changeRandomRow(List<ChangeEvent> events) {
     int fragmentIndex =
         source.views().get(random.nextInt(source.views().size())).fragment().index();
