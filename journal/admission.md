@@ -72,6 +72,26 @@ Amendments had 1,024 slots, more than most clients have connections, so their qu
 
 Two runs on four cores of a machine with a load average near 180 differ. At 1,500 amendments/s, 1,480 committed, 13,362 got 429 and none timed out, while searches had a median of 0.5 s. At 2,000/s with a delay of 2.5 ms on every node, none committed in time, some timed out, and 16 of 1,119 searches missed. Probably each amendment then outlasted its lease, so that the lane admitted all 400 connections. Not tried: expiring leases only while other requests complete quickly.
 
+## A flood of amendments
+
+With 128 slots, a flood kept every node's processors busy, so the searches slowed down or got the 429. `AmendmentLimit` now takes a quarter of the slots away after each 100 ms in which three things hold, down to 8:
+
+- Amendments waited for a slot throughout.
+- They arrived at over a third of the queries' rate. So an overload of queries takes no slot from amendments at their usual share.
+- The queries' mean turn was over twice its usual value plus 10 ms.
+
+While the amendments that complete take over half a second, leases do not expire either.
+
+1.5 million dossiers, 9 nodes and the driver on 4 shared cores, 300 searches and 3,000 amendments a second, one run each:
+
+| Build | Searches: p50, p99 ms | Refused searches | Amendments committed a second |
+|---|---|--:|--:|
+| before | 134, 993 | 23 | 790 |
+| with the limit, soon after a start | 71, 547 | 0 | 310 |
+| the same, warmer | 50, 348 | 0 | 790 |
+
+**A fault of that version:** it also learned the usual turn at 8 slots, so the slowed value became the baseline and the limit rose again. It now learns only outside a flood. `AmendmentOverloadTest` runs the lanes on a simulated clock.
+
 ## One memory pool
 
 Consumers' limits added up to 1.4 times a mediator's heap. `HeapShare` now lists them, and those that can hold much count in one `MemoryPool` of 7/8 of the heap: requests, evaluation in views, id bitmaps, unflushed changes, earlier versions and pending rows. The pool is static, because the heap is the process's. The sites that derive a number of threads or rows from the heap's size still reserve nothing.
