@@ -54,7 +54,7 @@ A model tester found two faults of a change by an edit of the cluster file. Both
 | A flag for founders, given only by the first start | Not built. systemd and containers start nodes without a command that knows it is the first, and a recovery from databases begins a new log too |
 | **Each member writes the committed members beside the cluster file** | Chosen, as `MemberFile` |
 
-The record only adds addresses to probe and refuses a new log, so an old one cannot break M1 to M4. It does not exist where that directory is read-only.
+The record only adds addresses to probe and refuses a new log, so an old one cannot break M1 to M4. It does not exist where that directory is read-only, which is a known issue.
 
 ## What the simulation found
 

@@ -31,7 +31,7 @@
 | The second window is sized by the pass rate of the first, unless listing is cheaper at that rate | Not timed alone |
 | A search by a field's order no longer runs twice when any document changes during it | Not timed alone |
 
-At 30 million dossiers the mix had a p99 of 72 ms, against 61 to 77 on a quieter host before, so **a gain is not established.** A page needs 50 matches at a pass rate near 1%: 5,000 probes of several µs each, and more for a rare chapter. That alone is near the target of 25 ms. An index of the codes in the view would remove the probes, and double its size.
+At 30 million dossiers the mix had a p99 of 72 ms, against 61 to 77 on a quieter host before, so **a gain is not established.** A page needs 50 matches at a pass rate near 1%: 5,000 probes of several µs each, and more for a rare chapter. That alone is near the target of 25 ms. An index of the codes in the view would remove the probes, at the cost of copying every line item's code. Dividing a large probe among four calls to the one shard, so that it runs on four cores, is untried: the machine was too busy to measure it.
 
 ## Pauses of the collector
 

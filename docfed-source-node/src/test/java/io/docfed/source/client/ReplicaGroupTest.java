@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,6 +33,15 @@ class ReplicaGroupTest {
 
   @Test
   void hedgesAStalledReplicaWhenTheHedgeBudgetIsExhausted() throws Exception {
+    assertStalledCallIsHedged(
+        group -> {
+          while (group.slowCallBudget.tryAcquire()) {
+            group.stallBudget.recordCall();
+          }
+        });
+  }
+
+  private void assertStalledCallIsHedged(Consumer<ReplicaGroup> preparation) throws Exception {
     try (Transport first = new Transport(CREDENTIALS, 1);
         Transport second = new Transport(CREDENTIALS, 1);
         Transport client = new Transport(CREDENTIALS, 1)) {
@@ -40,9 +50,7 @@ class ReplicaGroupTest {
       peers.forEach(
           peer -> peer.call(TrafficClass.INTERACTIVE, ECHO, MESSAGE, Deadline.createUnlimited()));
       ReplicaGroup group = new ReplicaGroup(peers);
-      while (group.slowCallBudget.tryAcquire()) {
-        group.stallBudget.recordCall();
-      }
+      preparation.accept(group);
       try {
         assertThat(group.send(STALL_ONCE, MESSAGE, false, Deadline.createUnlimited(), 0).get())
             .isEqualTo(MESSAGE);
@@ -78,32 +86,24 @@ class ReplicaGroupTest {
   }
 
   @Test
-  void hedgesEagerlyOnlyWhileHedgesWin() throws Exception {
-    try (Transport first = new Transport(CREDENTIALS, 1);
-        Transport second = new Transport(CREDENTIALS, 1);
-        Transport client = new Transport(CREDENTIALS, 1)) {
-      List<Peer> peers =
-          List.of(client.connect(listen(first, "first")), client.connect(listen(second, "second")));
-      peers.forEach(
-          peer -> peer.call(TrafficClass.INTERACTIVE, ECHO, MESSAGE, Deadline.createUnlimited()));
-      ReplicaGroup group = new ReplicaGroup(peers);
-      for (HedgeBudget budget : List.of(group.slowCallBudget, group.stallBudget)) {
-        while (budget.tryAcquire()) {
-          assertThat(group.eagerHedging.isActive()).isFalse();
-        }
-      }
-      IntStream.range(0, 20).forEach(_ -> group.eagerHedging.recordHedge(true));
+  void hedgesEagerlyWithoutABudgetWhileHedgesWin() throws Exception {
+    assertStalledCallIsHedged(
+        group -> {
+          for (HedgeBudget budget : List.of(group.slowCallBudget, group.stallBudget)) {
+            while (budget.tryAcquire()) {
+              assertThat(group.eagerHedging.isActive()).isFalse();
+            }
+          }
+          IntStream.range(0, 20).forEach(_ -> group.eagerHedging.recordHedge(true));
+        });
+  }
 
-      try {
-        assertThat(group.send(STALL_ONCE, MESSAGE, false, Deadline.createUnlimited(), 0).get())
-            .isEqualTo(MESSAGE);
-        assertThat(peers).allMatch(Peer::isAvailable);
-      } finally {
-        resumed.countDown();
-      }
-      IntStream.range(0, 40).forEach(index -> group.eagerHedging.recordHedge(index % 10 == 0));
-      assertThat(group.eagerHedging.isActive()).isFalse();
-    }
+  @Test
+  void hedgesThatMostlyLoseEndTheEagerHedging() {
+    EagerHedging hedging = new EagerHedging();
+    IntStream.range(0, 20).forEach(_ -> hedging.recordHedge(true));
+    IntStream.range(0, 40).forEach(index -> hedging.recordHedge(index % 10 == 0));
+    assertThat(hedging.isActive()).isFalse();
   }
 
   private Topology.Node listen(Transport transport, String name) throws IOException {
