@@ -59,7 +59,7 @@ final class AmendCommand implements Callable<Integer> {
       paramLabel = "JSON|FILE",
       defaultValue = "-",
       description =
-          "The body of POST /v1/amendments, a file that holds it, or - for standard input. An absent amendment_id is generated.")
+          "The body of POST /v1/amendments or /v1/transactions, a file that holds it, or - for standard input. An absent amendment_id is generated.")
   private String input = "-";
 
   @Override
@@ -122,7 +122,9 @@ final class AmendCommand implements Callable<Integer> {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       boolean isOnlyAttempt = isNewId && attempt == 0;
       try {
-        MediatorClient.Response response = client.post("/v1/amendments", amendment);
+        MediatorClient.Response response =
+            client.post(
+                amendment.has("amendments") ? "/v1/transactions" : "/v1/amendments", amendment);
         // A refusal is final only for this attempt: an earlier one may still commit.
         if (isRefusal(response) && mayBeInTransit) {
           lastRefusal = "; the last refusal was: " + getMessage(response);

@@ -2,6 +2,7 @@ package io.docfed.commitlog;
 
 import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import java.time.Instant;
 import java.util.List;
 
@@ -9,6 +10,12 @@ import java.util.List;
 public interface LogIndex {
   /** The most commits that one call returns. */
   int MAX_COMMIT_COUNT = 1000;
+
+  /** The documents of a transaction, and the snapshot before it. */
+  record ChangedDocuments(IdList ids, long previousSnapshot) {}
+
+  /** The number must be that of a {@link Commit.Transaction}. */
+  ChangedDocuments readTransaction(long number, Deadline deadline);
 
   /** Returns the last commit whose time is not after the given one, or 0. */
   long findSnapshotAt(Instant time, Deadline deadline);

@@ -11,6 +11,7 @@ import io.docfed.mediator.amendment.AmendmentService;
 import io.docfed.mediator.amendment.ChangeFormat;
 import io.docfed.mediator.amendment.ChangeWriter;
 import io.docfed.mediator.amendment.EarlierFederations;
+import io.docfed.mediator.amendment.TransactionCoordinator;
 import io.docfed.mediator.amendment.VersionOverlay;
 import io.docfed.mediator.cache.RingStore;
 import io.docfed.mediator.feed.FeedContext;
@@ -140,6 +141,10 @@ public final class Mediator implements AutoCloseable {
 
   public AmendmentService getAmendments() {
     return amendments;
+  }
+
+  public TransactionCoordinator getTransactions() {
+    return amendments.getTransactions();
   }
 
   public FeedContext getFeedContext() {

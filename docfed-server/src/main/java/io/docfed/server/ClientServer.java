@@ -19,6 +19,7 @@ import io.docfed.server.api.ImportEndpoint;
 import io.docfed.server.api.MonitoringEndpoints;
 import io.docfed.server.api.QueryEndpoints;
 import io.docfed.server.api.StaticFiles;
+import io.docfed.server.api.TransactionEndpoint;
 import io.docfed.server.api.ViewEndpoint;
 import io.docfed.server.api.WarmUpEndpoint;
 import io.docfed.server.auth.AccountDirectory;
@@ -38,6 +39,7 @@ import io.docfed.server.request.ServerMetrics;
 import io.docfed.server.runtime.AlertRunner;
 import io.docfed.server.runtime.MediatorRuntime;
 import io.docfed.server.runtime.RuntimeHolder;
+import io.docfed.server.runtime.Transactions;
 import io.docfed.server.runtime.VersionedAmendments;
 import io.docfed.server.runtime.VersionedQueries;
 import io.docfed.server.warmup.StartupProbe;
@@ -143,6 +145,7 @@ public final class ClientServer implements AutoCloseable {
 
     Supplier<Schema> schema = () -> runtimes.getCurrent().getSchema();
     QueryService queries = new VersionedQueries(runtimes);
+    Transactions transactions = new Transactions(runtimes);
     LongSupplier warmUp = () -> createWarmUp(runtimes.getCurrent(), accounts, clock).runSamples();
     routes =
         Stream.of(
@@ -152,6 +155,7 @@ public final class ClientServer implements AutoCloseable {
                     .listRoutes(),
                 new CatalogEndpoints(runtimes::getCurrent).listRoutes(),
                 new ImportEndpoint(runtimes).listRoutes(),
+                new TransactionEndpoint(schema, transactions).listRoutes(),
                 new FeedEndpoints(runtimes).listRoutes(),
                 new AlertEndpoints(
                         runtimes, commitLog.getRecords(), accounts, alerts.getWatcher(), tracker)
@@ -169,7 +173,7 @@ public final class ClientServer implements AutoCloseable {
               ? 0
               : listeners.listen(
                   postgresAddress,
-                  new PostgresProtocol(schema, queries, authenticator, tracker, tls)
+                  new PostgresProtocol(schema, queries, transactions, authenticator, tracker, tls)
                       ::configurePipeline);
       httpPort =
           listeners.listen(

@@ -257,6 +257,41 @@ paths:
                 properties:
                   status: {const: aborted}
                   error: {$ref: "#/components/schemas/Error"}
+  /v1/transactions:
+    post:
+      operationId: commitTransaction
+      summary: Change, create or drop several documents, atomically
+      x-role: officer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [amendment_id, type, amendments]
+              additionalProperties: false
+              properties:
+                amendment_id: {type: string, minLength: 1, maxLength: 256}
+                type: {type: string}
+                reason: {type: [string, "null"], maxLength: 10000}
+                amendments:
+                  type: array
+                  minItems: 1
+                  maxItems: 10000
+                  items: {type: object, description: "An Amendment without amendment_id, type and reason."}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "202": {$ref: "#/components/responses/Pending"}
+        default:
+          description: This attempt has no effect, now or later.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, error]
+                properties:
+                  status: {const: aborted}
+                  error: {$ref: "#/components/schemas/Error"}
   /v1/amendments/{amendment_id}:
     get:
       operationId: getAmendmentStatus

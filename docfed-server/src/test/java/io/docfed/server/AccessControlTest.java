@@ -1,5 +1,6 @@
 package io.docfed.server;
 
+import java.sql.Statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -140,7 +141,7 @@ class AccessControlTest extends ClusterTestBase {
   }
 
   @Test
-  void everyRoleReadsAndNoneWritesThroughThePostgresProtocol() throws SQLException {
+  void everyRoleReadsAndNoAnalystWritesThroughThePostgresProtocol() throws SQLException {
     for (String role : ROLES) {
       try (Connection connection =
           cluster.connectJdbc(
@@ -151,8 +152,12 @@ class AccessControlTest extends ClusterTestBase {
                 PostgresJdbcTest.readColumn(
                     connection, "SELECT total FROM orders WHERE order_id = 1", 1))
             .containsExactly("1.50");
-        assertThatThrownBy(() -> connection.createStatement().execute("DELETE FROM orders"))
-            .isInstanceOf(SQLException.class);
+        Statement statement = connection.createStatement();
+        if (role.equals("analyst")) {
+          assertThatThrownBy(() -> statement.execute("DELETE FROM orders")).isInstanceOf(SQLException.class).hasMessageContaining("role officer");
+        } else {
+          assertThat(statement.executeUpdate("DELETE FROM orders WHERE order_id = 999999")).isZero();
+        }
       }
     }
   }

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 record LogIndexClient(LogConnection connection, CommitDecoder decoder, HeadTracker tracker)
     implements LogIndex {
   @Override
+  public ChangedDocuments readTransaction(long number, Deadline deadline) {
+    return connection.query(new Query.TransactionDocuments(number), number, deadline);
+  }
+
+  @Override
   public long findSnapshotAt(Instant time, Deadline deadline) {
     return connection.query(
         new Query.SnapshotAt(Math.max(0, time.toEpochMilli())),

@@ -4,6 +4,7 @@ import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogExpiry;
+import io.docfed.commitlog.LogIndex;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.CommittedAttempt;
@@ -69,6 +70,7 @@ public sealed interface Query<R> {
       case 41 -> new ExpiredVersion(DocumentId.read(input));
       case 42 -> new MissingValues(MissingValues.readHashes(input));
       case 50 -> new Records(input.readString(), input.readString(), input.readVarInt());
+      case 53 -> new TransactionDocuments(input.readVarLong());
       case 51 -> new SnapshotAt(input.readVarLong());
       case 52 ->
           new BulkChanges(input.readBoolean() ? DocumentId.read(input) : null, input.readVarLong());
@@ -433,6 +435,20 @@ public sealed interface Query<R> {
     @Override
     public Long readAnswer(ByteReader input) {
       return input.readVarLong();
+    }
+  }
+
+  /** See {@link LogIndex#readTransaction}. */
+  record TransactionDocuments(long number) implements Query<LogIndex.ChangedDocuments> {
+    @Override
+    public void write(ByteWriter output) {
+      output.writeByte(53);
+      output.writeVarLong(number);
+    }
+
+    @Override
+    public LogIndex.ChangedDocuments readAnswer(ByteReader input) {
+      return new LogIndex.ChangedDocuments(IdList.read(input), input.readVarLong());
     }
   }
 

@@ -131,6 +131,8 @@ public final class ArchiveAnswers {
         output.writeByteArray(bytes);
       }
       case Query.Records records -> archive.getRecords().readPage(records).write(output);
+      case Query.TransactionDocuments(long number) ->
+          archive.getFinder().writeDocuments(number, output);
       case Query.SnapshotAt(long wallMillis) ->
           output.writeVarLong(archive.getFinder().findSnapshotAt(wallMillis));
       case Query.BulkChanges changes ->

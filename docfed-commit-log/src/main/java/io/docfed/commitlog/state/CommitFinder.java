@@ -1,12 +1,16 @@
 package io.docfed.commitlog.state;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.LogIndex;
 import io.docfed.commitlog.migration.UntypedImports;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.io.ByteWriter;
 import io.docfed.storage.KeyValueStore;
 import java.util.List;
 import java.util.TreeMap;
@@ -34,6 +38,16 @@ record CommitFinder(KeyValueStore store, Archive archive) {
       }
     }
     return result;
+  }
+
+  /** The number before a commit is not its predecessor after a restore. */
+  void writeDocuments(long number, ByteWriter output) {
+    CommitRecord.Transaction transaction =
+        (CommitRecord.Transaction) archive.readRecord(number).body();
+    IdList.copyOf(Lists.transform(transaction.writes(), DocumentWrite::documentId)).write(output);
+    List<byte[]> previous =
+        store.scanKeys(Table.COMMITS.getStartKey(), Table.COMMITS.createKey(number), true, 1);
+    output.writeVarLong(previous.isEmpty() ? 0 : Table.getFirstNumber(previous.getFirst()));
   }
 
   /** Takes time in proportion to the number of imports, baselines and fences in the log. */

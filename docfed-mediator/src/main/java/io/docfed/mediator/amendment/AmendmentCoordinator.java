@@ -166,7 +166,7 @@ public final class AmendmentCoordinator implements AmendmentService {
                 result instanceof PendingAmendment.Refused(DocfedException error)
                         && error.getCode() == ErrorCode.SOURCE_UNREACHABLE
                     ? new AmendmentOutcome.Aborted(error)
-                    : outcomes.resolveResult(request, result));
+                    : outcomes.resolveResult(request.info(), result));
           }
         });
   }
@@ -294,12 +294,12 @@ public final class AmendmentCoordinator implements AmendmentService {
           new PendingAmendment(
               request, guard, head.get(), Math.min(maxEpoch, head.get().epoch()), reader);
     } catch (DocfedException e) {
-      return outcomes.refuseRequest(request, checkDefinition(e, smallBody, maxEpoch));
+      return outcomes.refuseRequest(request.info(), checkDefinition(e, smallBody, maxEpoch));
     }
     if (smallBody == null) {
       amendment.maxBatchSize = 1;
     }
-    return outcomes.resolveResult(request, runAmendment(amendment, smallBody));
+    return outcomes.resolveResult(request.info(), runAmendment(amendment, smallBody));
   }
 
   /**
@@ -414,6 +414,10 @@ public final class AmendmentCoordinator implements AmendmentService {
         format,
         limits.createMeter(),
         () -> context.diskBudget().createReservation(principal.name()));
+  }
+
+  public TransactionCoordinator getTransactions() {
+    return new TransactionCoordinator(context, documents, queues, this::getGuard);
   }
 
   private PolicyGuard getGuard(Principal principal) {

@@ -1,5 +1,6 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
@@ -10,15 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the result of an attempt into an outcome that is final, by asking the log. Thread-safe. */
 record OutcomeResolver(CommitLog log, AmendmentWriter writer) {
-  AmendmentOutcome resolveResult(AmendmentRequest request, PendingAmendment.Result result) {
-    String amendmentId = request.info().amendmentId();
+  AmendmentOutcome resolveResult(AmendmentInfo info, PendingAmendment.Result result) {
+    String amendmentId = info.amendmentId();
     return switch (result) {
       case PendingAmendment.Accepted(long number) -> new AmendmentOutcome.Committed(number);
       case PendingAmendment.Unknown() -> new AmendmentOutcome.Pending();
-      case PendingAmendment.Refused(DocfedException error) -> refuseRequest(request, error);
+      case PendingAmendment.Refused(DocfedException error) -> refuseRequest(info, error);
       case PendingAmendment.Duplicate _, PendingAmendment.Fenced _ ->
           resolveOutcome(
-              request,
+              info,
               () -> log.findAmendment(amendmentId, Deadline.createUnlimited()),
               new DocfedException(
                   ErrorCode.COMMIT_LOG_UNAVAILABLE,
@@ -30,18 +31,23 @@ record OutcomeResolver(CommitLog log, AmendmentWriter writer) {
    * An earlier attempt may have committed, or may still be running: the abort determines the
    * outcome in both cases.
    */
-  AmendmentOutcome refuseRequest(AmendmentRequest request, DocfedException error) {
+  AmendmentOutcome refuseRequest(AmendmentInfo info, DocfedException error) {
     if (error.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE) {
       return new AmendmentOutcome.Pending();
     }
-    String amendmentId = request.info().amendmentId();
-    return resolveOutcome(request, () -> writer.abortUnlessCommitted(amendmentId), error);
+    String amendmentId = info.amendmentId();
+    return resolveOutcome(info, () -> writer.abortUnlessCommitted(amendmentId), error);
+  }
+
+  /** A statement may find nothing to change because an earlier run of it has committed. */
+  AmendmentOutcome resolveEmpty(AmendmentInfo info) {
+    return resolveOutcome(info, () -> writer.abortUnlessCommitted(info.amendmentId()), null);
   }
 
   private static AmendmentOutcome resolveOutcome(
-      AmendmentRequest request,
+      AmendmentInfo info,
       Supplier<Commit.@Nullable Amendment> lookup,
-      DocfedException errorIfAbsent) {
+      @Nullable DocfedException errorIfAbsent) {
     Commit.Amendment commit;
     try {
       commit = lookup.get();
@@ -51,9 +57,9 @@ record OutcomeResolver(CommitLog log, AmendmentWriter writer) {
     if (commit == null) {
       return new AmendmentOutcome.Aborted(errorIfAbsent);
     }
-    return commit.info().bodyHash().equals(request.info().bodyHash())
+    return commit.info().bodyHash().equals(info.bodyHash())
         ? new AmendmentOutcome.Committed(commit.getNumber())
-        : ResendCheck.refuseReusedId(request.info().amendmentId());
+        : ResendCheck.refuseReusedId(info.amendmentId());
   }
 
   /**

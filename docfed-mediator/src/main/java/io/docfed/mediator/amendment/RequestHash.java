@@ -49,6 +49,18 @@ final class RequestHash {
       }
       case AmendmentRequest.Drop _ -> output.writeByte(2);
     }
+    return truncateHash(output);
+  }
+
+  /** Returns the hash of a transaction. */
+  static HashCode combine(@Nullable String reason, List<byte[]> parts) {
+    ByteWriter output = new ByteWriter();
+    Values.write(output, reason);
+    parts.forEach(output::writeByteArray);
+    return truncateHash(output);
+  }
+
+  private static HashCode truncateHash(ByteWriter output) {
     byte[] digest = Hashing.sha256().hashBytes(output.getArray(), 0, output.size()).asBytes();
     return HashCode.fromBytes(Arrays.copyOf(digest, HASH_BYTES));
   }

@@ -79,6 +79,7 @@ final class RequestParser {
   private int editCount;
   private long editBytes;
   private boolean hasType;
+  private boolean isMember;
   private boolean dropsDocument;
   private @Nullable String amendmentId;
   private @Nullable DocumentId id;
@@ -118,6 +119,13 @@ final class RequestParser {
     amendmentId = defaultId;
   }
 
+  /** Makes the request a part of a transaction, which has the id, the type and the reason. */
+  void setMemberOf(String transactionId) {
+    amendmentId = transactionId;
+    hasType = true;
+    isMember = true;
+  }
+
   AmendmentRequest parse(InputStream body, String user) throws IOException {
     AmendmentRequest request = null;
     try (JsonParser parser = JsonInput.MAPPER.createParser(body)) {
@@ -153,6 +161,10 @@ final class RequestParser {
     if (!FIELD_NAMES.contains(name)) {
       throw Refusals.createInvalid(
           "unknown field \"" + name + "\"" + Suggestions.suggestName(name, FIELD_NAMES));
+    }
+    if (isMember && List.of("amendment_id", "type", "reason").contains(name)) {
+      throw Refusals.createInvalid(
+          name + " belongs to the transaction, not to one of its amendments");
     }
     if (parser.hasToken(JsonToken.VALUE_NULL)) {
       return;

@@ -57,9 +57,10 @@ public final class PastDocument implements DocumentState, DocumentData {
     PastDocument document = new PastDocument(federation, commit.documentId(), null);
     Set<Field> setFields = new HashSet<>();
     for (ShardChange part : commit.changes()) {
-      RowChange first = part.change().rows().getFirst();
+      // A part is empty if the schema has dropped its collection.
+      RowChange first = Iterables.getFirst(part.change().rows(), null);
       Source source = federation.findSourceOfShard(part.shardName());
-      if (first.fragmentIndex() != Schema.HEADER_INDEX || source == null) {
+      if (first == null || first.fragmentIndex() != Schema.HEADER_INDEX || source == null) {
         break;
       }
       document.setHeaderPart(source, isAfter ? first.after() : first.before(), setFields);

@@ -82,7 +82,7 @@ public final class AmendmentEndpoints {
   }
 
   /** An amendment never gets 504: one that did not start has had no effect. */
-  private static void runBeforeAmendment(Runnable step) {
+  static void runBeforeAmendment(Runnable step) {
     try {
       step.run();
     } catch (DocfedException e) {
@@ -97,7 +97,7 @@ public final class AmendmentEndpoints {
     writeOutcome(exchange, amendments.getStatus(exchange.getPathParameter(0)));
   }
 
-  private static void writeOutcome(Exchange exchange, AmendmentOutcome outcome) {
+  static void writeOutcome(Exchange exchange, AmendmentOutcome outcome) {
     ObjectNode body = Json.createObject();
     switch (outcome) {
       case AmendmentOutcome.Committed(long number) -> {

@@ -1,6 +1,7 @@
 package io.docfed.server.postgres;
 
 import io.docfed.server.postgres.catalog.CatalogQuery;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement, classified by who runs it. */
@@ -10,6 +11,17 @@ sealed interface Command {
 
   /** A query of the system catalog. */
   record Catalog(String sql, CatalogQuery query) implements Command {}
+
+  /** An INSERT, an UPDATE or a DELETE. */
+  record Write(String sql) implements Command {}
+
+  /** A {@link Write} whose queries have been analyzed. */
+  record PreparedWrite(
+      WriteStatement statement, PreparedStatement rows, @Nullable PreparedStatement returning)
+      implements Command {}
+
+  /** SET TRANSACTION or SET SESSION CHARACTERISTICS. */
+  record AssignAll(List<Assign> assignments) implements Command {}
 
   record Empty() implements Command {}
 

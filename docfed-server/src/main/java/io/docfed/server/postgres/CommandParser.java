@@ -16,6 +16,9 @@ final class CommandParser {
 
   private final TokenReader tokens;
 
+  /** The last access mode that {@link #parseTransactionModes} has read, as a setting's value. */
+  private @Nullable String readOnlyMode;
+
   private CommandParser(String statement) {
     tokens = new TokenReader(statement);
   }
@@ -33,6 +36,9 @@ final class CommandParser {
 
   static Command parse(String statement) {
     CommandParser parser = new CommandParser(statement);
+    if (parser.tokens.acceptAny("insert", "update", "delete")) {
+      return new Command.Write(statement);
+    }
     Command command = parser.parseCommand();
     if (command == null) {
       return new Command.Query(statement);
@@ -86,7 +92,7 @@ final class CommandParser {
     };
   }
 
-  /** Returns the isolation level, if any. The other modes change nothing for a reader. */
+  /** Returns the isolation level, if any. A block refuses writes, whatever its access mode. */
   private @Nullable String parseTransactionModes() {
     String isolationLevel = null;
     while (!tokens.isAtEnd()) {
@@ -96,7 +102,11 @@ final class CommandParser {
                 .filter(level -> tokens.accept(level.split(" ", -1)))
                 .findFirst()
                 .orElseThrow(tokens::createSyntaxError);
-      } else if (!tokens.accept("read", "only") && !tokens.accept("read", "write")) {
+      } else if (tokens.accept("read", "only")) {
+        readOnlyMode = "on";
+      } else if (tokens.accept("read", "write")) {
+        readOnlyMode = "off";
+      } else {
         tokens.accept("not");
         tokens.expect("deferrable");
       }
@@ -164,9 +174,19 @@ final class CommandParser {
       throw tokens.createSyntaxError();
     }
     String isolationLevel = parseTransactionModes();
-    return isolationLevel == null
-        ? new Command.NoOperation("SET")
-        : new Command.Assign("SET", name, isolationLevel, local);
+    List<Command.Assign> assignments = new ArrayList<>();
+    if (isolationLevel != null) {
+      assignments.add(new Command.Assign("SET", name, isolationLevel, local));
+    }
+    if (readOnlyMode != null) {
+      assignments.add(
+          new Command.Assign(
+              "SET",
+              local ? SessionSettings.READ_ONLY : SessionSettings.DEFAULT_READ_ONLY,
+              readOnlyMode,
+              local));
+    }
+    return new Command.AssignAll(assignments);
   }
 
   private String parseSettingName() {
@@ -203,7 +223,7 @@ final class CommandParser {
     }
     tokens.accept("without", "hold");
     tokens.expect("for");
-    return new Command.Declare(name, tokens.readNestedText());
+    return new Command.Declare(name, tokens.readTextBefore());
   }
 
   private Command parseFetch() {
@@ -229,7 +249,7 @@ final class CommandParser {
   private Command parseCopy() {
     String sql;
     if (tokens.accept("(")) {
-      sql = tokens.readNestedText();
+      sql = tokens.readTextBefore();
       tokens.expect(")");
     } else {
       String table = quoteNames(tokens.readNames("."), ".");
@@ -246,7 +266,7 @@ final class CommandParser {
     return new Command.Copy(CopyOptions.parse(tokens), sql);
   }
 
-  private static String quoteNames(List<String> names, String separator) {
+  static String quoteNames(List<String> names, String separator) {
     return names.stream()
         .map(name -> '"' + name.replace("\"", "\"\"") + '"')
         .collect(Collectors.joining(separator));

@@ -33,6 +33,9 @@ final class Portal {
 
   private final MemoryReservation catalogMemory;
 
+  /** The outcome of a write that has run. */
+  WriteRunner.@Nullable Outcome outcome;
+
   long sentRowCount;
   boolean exhausted;
 
@@ -95,6 +98,9 @@ final class Portal {
   }
 
   void close() {
+    if (outcome != null && outcome.returning() != null) {
+      outcome.returning().close();
+    }
     ActiveRequest stopped = stop();
     if (stopped != null) {
       stopped.cancel();

@@ -12,6 +12,8 @@ public final class PostgresException extends DocfedException {
   static final String INVALID_PARAMETER_VALUE = "22023";
   static final String INVALID_BINARY_REPRESENTATION = "22P03";
   static final String ACTIVE_TRANSACTION = "25001";
+  static final String READ_ONLY_TRANSACTION = "25006";
+  static final String COMPLETION_UNKNOWN = "40003";
   static final String NO_ACTIVE_TRANSACTION = "25P01";
   static final String IN_FAILED_TRANSACTION = "25P02";
   static final String UNKNOWN_STATEMENT = "26000";

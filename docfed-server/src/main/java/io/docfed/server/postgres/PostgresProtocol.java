@@ -6,6 +6,7 @@ import io.docfed.server.auth.Authenticator;
 import io.docfed.server.net.BufferPool;
 import io.docfed.server.net.UnauthenticatedConnections;
 import io.docfed.server.request.RequestTracker;
+import io.docfed.server.runtime.Transactions;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslContext;
 import java.security.SecureRandom;
@@ -28,6 +29,7 @@ public final class PostgresProtocol {
 
   final Supplier<Schema> schema;
   final QueryService queries;
+  final Transactions transactions;
   final Authenticator authenticator;
   final RequestTracker tracker;
   final @Nullable Supplier<SslContext> tls;
@@ -38,12 +40,14 @@ public final class PostgresProtocol {
   public PostgresProtocol(
       Supplier<Schema> schema,
       QueryService queries,
+      Transactions transactions,
       Authenticator authenticator,
       RequestTracker tracker,
       @Nullable Supplier<SslContext> tls) {
     this.schema = schema;
     this.queries = queries;
     this.authenticator = authenticator;
+    this.transactions = transactions;
     this.tracker = tracker;
     this.tls = tls;
   }

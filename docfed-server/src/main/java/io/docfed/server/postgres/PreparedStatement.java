@@ -48,6 +48,10 @@ record PreparedStatement(
               SqlValues.estimateBytes(options.nullText())
                   + SqlValues.estimateBytes(options.forcedQuoteColumns())
                   + query.estimateBytes();
+          case Command.PreparedWrite write ->
+              SqlValues.estimateBytes(write.statement().sql())
+                  + write.rows().estimateBytes()
+                  + (write.returning() == null ? 0 : write.returning().estimateBytes());
           default -> (long) Character.BYTES * sizeBytes;
         };
   }

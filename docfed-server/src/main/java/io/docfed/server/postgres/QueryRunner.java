@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.amendment.TransactionPlan;
 import io.docfed.mediator.query.QueryRequest;
 import io.docfed.mediator.query.QueryResult;
 import io.docfed.mediator.query.QuerySummary;
@@ -14,6 +15,8 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.WorkMeter;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.model.json.JsonSink;
 import io.docfed.model.schema.DataType;
 import io.docfed.server.net.ClientOutput;
 import io.docfed.server.postgres.catalog.CatalogQuery;
@@ -204,7 +207,7 @@ final class QueryRunner {
     return wireTypes;
   }
 
-  private DocfedException auditRejection(String sql, Principal user, DocfedException failure) {
+  DocfedException auditRejection(String sql, Principal user, DocfedException failure) {
     ActiveRequest request = protocol.tracker.begin(Operation.QUERY, user, client);
     request.describe(sql, List.of());
     DocfedException refusal = request.recordFailure(failure);
@@ -276,6 +279,33 @@ final class QueryRunner {
     return rowCount;
   }
 
+  /** Runs the query of a write, and returns each row as JSON. */
+  List<byte[]> readJsonRows(Portal portal, Principal user) {
+    ActiveRequest request = protocol.tracker.begin(Operation.QUERY, user, client);
+    portal.request = request;
+    runningRequest = request;
+    List<byte[]> rows = new ArrayList<>();
+    try {
+      QueryResult result = startQuery(portal, request, true);
+      ByteWriter row = new ByteWriter();
+      JsonSink sink = JsonSink.wrap(row);
+      for (long byteCount = 0; result.next(); row.setSize(0)) {
+        result.writeRow(sink);
+        rows.add(row.toByteArray());
+        byteCount += row.size();
+        TransactionPlan.checkSize(rows.size(), byteCount);
+      }
+      request.awaitAudit();
+      request.recordResult(rows.size(), result.getSummary().snapshot());
+      return rows;
+    } catch (RuntimeException e) {
+      throw request.recordFailure(e);
+    } finally {
+      runningRequest = null;
+      portal.close();
+    }
+  }
+
   private void sendCatalogRows(
       Portal portal,
       Command.Catalog command,
@@ -334,7 +364,7 @@ final class QueryRunner {
 
   private void streamResult(
       Portal portal, ActiveRequest request, long maxRows, RowWriter.Factory rowWriters) {
-    QueryResult result = portal.result != null ? portal.result : startQuery(portal, request);
+    QueryResult result = portal.result != null ? portal.result : startQuery(portal, request, false);
     Deadline deadline = requireNonNull(request.findContext()).getDeadline();
     deadline.check();
     request.getTicket().resume(deadline);
@@ -362,7 +392,7 @@ final class QueryRunner {
   }
 
   @SuppressWarnings("NullAway") // NullAway misses type annotations on a compact constructor.
-  private QueryResult startQuery(Portal portal, ActiveRequest request) {
+  private QueryResult startQuery(Portal portal, ActiveRequest request, boolean isForWrite) {
     PreparedStatement statement = portal.statement;
     String sql = ((Command.Query) statement.command()).sql();
     SettingValues settings = portal.settings;
@@ -375,7 +405,7 @@ final class QueryRunner {
                 QueryRequest.UNPAGED,
                 settings.isEnabled(SessionSettings.ALLOW_PARTIAL),
                 settings.getMaxCollectionSize(),
-                false,
+                /* numbersAsStrings= */ isForWrite,
                 settings.isEnabled(SessionSettings.USE_VIEWS),
                 transaction.findSnapshot(settings))
             .withTimeZone(settings.getTimeZone())
@@ -387,7 +417,9 @@ final class QueryRunner {
     }
     QueryResult result = protocol.queries.execute(query, request.getPrincipal(), context);
     portal.result = result;
-    transaction.recordSnapshot(result.getSummary().snapshot(), context.getFreshness());
+    if (!isForWrite) {
+      transaction.recordSnapshot(result.getSummary().snapshot(), context.getFreshness());
+    }
     if (query.maxCollectionSize() < Integer.MAX_VALUE
         && result.getColumns().stream().anyMatch(ResultColumn::isCollection)) {
       writer.writeWarning(

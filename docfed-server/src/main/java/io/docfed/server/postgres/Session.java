@@ -35,6 +35,7 @@ final class Session {
   private final SessionSettings settings;
   private final Transaction transaction;
   private final QueryRunner runner;
+  private final WriteRunner writeRunner;
   private final long cancellationKey;
   private final ConnectionMemory inputMemory;
   private final ConnectionMemory memory = new ConnectionMemory(UNRESERVED_BYTES);
@@ -78,16 +79,32 @@ final class Session {
             transaction,
             new CatalogSession(settings, transaction, (int) (cancellationKey >> 32)),
             () -> token);
+    writeRunner =
+        new WriteRunner(
+            protocol,
+            client,
+            runner,
+            transaction,
+            (query, parameters, values) ->
+                new Portal(
+                    query,
+                    parameters,
+                    TEXT_FORMAT,
+                    0,
+                    values,
+                    createdPortalCount,
+                    memory.createReservation()));
   }
 
   private void cancelStatement() {
     runner.cancel();
+    writeRunner.cancel();
   }
 
   /** Stops the running statement and all later ones. Thread-safe. */
   void reportDisconnect() {
     terminated = true;
-    runner.cancel();
+    cancelStatement();
   }
 
   void flush() {
@@ -177,13 +194,24 @@ final class Session {
         terminate(e);
         return;
       }
-      writer.writeError("ERROR", e);
+      writer.writeError("ERROR", mentionCommittedWrites(e));
       transaction.recordFailure();
       skippingUntilSync = message.getType() != 'Q';
     }
     if (message.getType() == 'Q') {
       finishCycle();
     }
+  }
+
+  /** A client may assume that an error has undone the earlier statements of its batch. */
+  private DocfedException mentionCommittedWrites(DocfedException failure) {
+    int count = transaction.getCommittedWriteCount();
+    return count == 0
+        ? failure
+        : new PostgresException(
+            PostgresException.getSqlState(failure),
+            "%s (%d write statements of this request have committed, and stay so)"
+                .formatted(failure.getMessage(), count));
   }
 
   private void finishCycle() {
@@ -241,6 +269,8 @@ final class Session {
     long timeoutMillis = settings.getValues().getTimeoutMillis();
     return switch (command) {
       case Command.Query query -> runner.prepare(query.sql(), typeOids, getUser(), timeoutMillis);
+      case Command.Write(String sql) ->
+          writeRunner.prepare(sql, typeOids, getUser(), timeoutMillis);
       case Command.Declare(String name, String sql) ->
           runner
               .prepare(sql, typeOids, getUser(), timeoutMillis)
@@ -356,12 +386,31 @@ final class Session {
       } else {
         writer.writeEmpty('s');
       }
+    } else if (command instanceof Command.PreparedWrite write) {
+      executeWrite(portal, write, maxRows);
     } else {
       writer.writeCommandComplete(executeUtility(command, portal));
     }
   }
 
+  /** Commits at the portal's first execution. Later ones continue the rows of RETURNING. */
+  private void executeWrite(Portal portal, Command.PreparedWrite write, long maxRows) {
+    if (portal.outcome == null) {
+      portal.outcome = writeRunner.commitStatement(portal, write, this::getUser);
+    }
+    Portal returning = portal.outcome.returning();
+    if (returning != null) {
+      var _ = runner.sendRows(returning, maxRows, portal.formats, getUser());
+    }
+    if (returning == null || returning.exhausted) {
+      writer.writeCommandComplete(portal.outcome.tag());
+    } else {
+      writer.writeEmpty('s');
+    }
+  }
+
   /** Returns the command tag. */
+  @CanIgnoreReturnValue
   private String executeUtility(Command command, Portal portal) {
     switch (command) {
       case Command.NoOperation(String tag) -> {
@@ -374,6 +423,10 @@ final class Session {
           transaction.assign(assignment.name(), assignment.value(), assignment.local());
         }
         return assignment.tag();
+      }
+      case Command.AssignAll(List<Command.Assign> assignments) -> {
+        assignments.forEach(assignment -> executeUtility(assignment, portal));
+        return "SET";
       }
       case Command.Show(String name) -> {
         byte[] value = settings.getValue(name).getBytes(UTF_8);
@@ -390,7 +443,14 @@ final class Session {
         return "SET";
       }
       case Command.End(boolean commit) -> {
-        return endTransaction(commit) ? "COMMIT" : "ROLLBACK";
+        int writeCount = transaction.getCommittedWriteCount();
+        if (endTransaction(commit)) {
+          return "COMMIT";
+        } else if (writeCount > 0) {
+          throw PostgresException.createUnsupported(
+              "ROLLBACK of " + writeCount + " write statements, each of which has committed");
+        }
+        return "ROLLBACK";
       }
       case Command.Savepoint(String name) -> {
         transaction.addSavepoint(name, createdPortalCount);

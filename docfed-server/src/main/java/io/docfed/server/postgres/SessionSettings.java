@@ -19,6 +19,10 @@ final class SessionSettings {
   static final String MAX_COLLECTION_SIZE = "max_collection_size";
   static final String STATEMENT_TIMEOUT = "statement_timeout";
   static final String SNAPSHOT = "snapshot";
+  static final String AMENDMENT_ID = "amendment_id";
+  static final String REASON = "reason";
+  static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
+  static final String READ_ONLY = "transaction_read_only";
   static final String TIME_ZONE = "TimeZone";
   static final String DEFAULT_ISOLATION = "default_transaction_isolation";
   static final String TRANSACTION_ISOLATION = "transaction_isolation";
@@ -46,6 +50,10 @@ final class SessionSettings {
               define(SNAPSHOT, "latest", "latest|\\d{1,18}", false),
               define(DEFAULT_ISOLATION, "read committed", ISOLATION_LEVEL, false),
               define(TRANSACTION_ISOLATION, "read committed", ISOLATION_LEVEL, false),
+              define(AMENDMENT_ID, "", ".{0,256}", false),
+              define(REASON, "", "(?s).{0,500}", false),
+              define(DEFAULT_READ_ONLY, "off", BOOLEAN, true),
+              define(READ_ONLY, "off", BOOLEAN, false),
               define(TIME_ZONE, "UTC", ".{1,64}", true),
               // Drivers and tools set or read the parameters below, which change no result.
               define("application_name", "", ".{0,256}", true),
@@ -60,8 +68,6 @@ final class SessionSettings {
               defineFixed("client_encoding", "UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?", true),
               defineFixed("IntervalStyle", "postgres", "\\w{1,16}", true),
               defineFixed("DateStyle", "ISO, MDY", "iso(, ?[dmy]{3})?", true),
-              defineFixed("default_transaction_read_only", "on", "on|true", true),
-              defineFixed("transaction_read_only", "on", "on|true", false),
               defineFixed("standard_conforming_strings", "on", "on|true", true),
               defineFixed("integer_datetimes", "on", "on", true),
               defineFixed("is_superuser", "off", "off", true),

@@ -1,18 +1,23 @@
 package io.docfed.server.postgres;
 
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.planner.sql.Lexeme;
 import io.docfed.planner.sql.Tokenizer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads the tokens of one session command in order. An unexpected token is a syntax error. */
 final class TokenReader {
+  private static final int MAX_PARAMETER_NUMBER = 65_535;
+
   private final String text;
   private final Tokenizer tokenizer;
   private final List<Lexeme> lookahead = new ArrayList<>();
   private int position;
+  private int maxParameterNumber;
 
   TokenReader(String text) {
     this.text = text;
@@ -37,6 +42,11 @@ final class TokenReader {
       throw createSyntaxError();
     }
     position = token.end();
+    if (text.charAt(token.start()) == '$') {
+      Integer number = Ints.tryParse(text.substring(token.start() + 1, token.end()));
+      maxParameterNumber =
+          Math.max(maxParameterNumber, number == null ? 0 : Math.min(number, MAX_PARAMETER_NUMBER));
+    }
     return lookahead.removeFirst();
   }
 
@@ -110,15 +120,31 @@ final class TokenReader {
             Lexeme.Kind.NUMBER);
   }
 
-  /** Returns the text up to the end, or up to a closing parenthesis that it does not open. */
-  String readNestedText() {
+  /**
+   * Returns the text up to the end, a closing parenthesis that it does not open, or one of the
+   * terminators outside parentheses and brackets. The FROM of IS DISTINCT FROM is no terminator.
+   */
+  String readTextBefore(String... terminators) {
     int start = position;
     int depth = 0;
-    while (!isAtEnd() && (depth > 0 || !peek().matches(")"))) {
+    boolean followsDistinct = false;
+    while (!isAtEnd()
+        && (depth > 0
+            || !(peek().matches(")")
+                || (!followsDistinct && Arrays.stream(terminators).anyMatch(peek()::matches))))) {
       Lexeme token = read();
-      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+      depth +=
+          token.matches("(") || token.matches("[")
+              ? 1
+              : token.matches(")") || token.matches("]") ? -1 : 0;
+      followsDistinct = token.matches("distinct");
     }
     return text.substring(start, position).strip();
+  }
+
+  /** Returns the highest n of the tokens $n that have been read, or 0. */
+  int getMaxParameterNumber() {
+    return maxParameterNumber;
   }
 
   PostgresException createSyntaxError() {

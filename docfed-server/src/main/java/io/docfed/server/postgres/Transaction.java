@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A session's current transaction. Outside a block it is implicit, and ends with the Query message
- * or at Sync. All statements only read, so a transaction decides how long portals and settings
- * last, and whether its statements share a snapshot.
+ * or at Sync. A write commits by itself, so a transaction only decides how long portals and
+ * settings last, and whether its statements share a snapshot.
  */
 final class Transaction {
   private static final int MAX_SAVEPOINT_COUNT = 10_000;
@@ -34,6 +34,7 @@ final class Transaction {
   private boolean inBlock;
   private boolean failed;
   private boolean hasRunQuery;
+  private int committedWriteCount;
   private @Nullable Long snapshot;
 
   /** The live sources at that snapshot. One that was stale stays so for later statements. */
@@ -94,6 +95,7 @@ final class Transaction {
     inBlock = false;
     failed = false;
     hasRunQuery = false;
+    committedWriteCount = 0;
     endsWithLocalAssignment = false;
     snapshot = null;
     mirrors = null;
@@ -171,6 +173,18 @@ final class Transaction {
           PostgresException.NO_ACTIVE_TRANSACTION,
           command + " can only be used in transaction blocks");
     }
+  }
+
+  /** Consumes the chosen amendment id, also if the transaction fails later. */
+  void recordWrite(boolean hasCommitted) {
+    committedWriteCount += hasCommitted ? 1 : 0;
+    settings.setValue(SessionSettings.AMENDMENT_ID, "", false);
+    settingsAtStart = settingsAtStart.withValue(SessionSettings.AMENDMENT_ID, "", false);
+  }
+
+  /** Returns the number of writes that PostgreSQL would undo with this transaction. */
+  int getCommittedWriteCount() {
+    return committedWriteCount;
   }
 
   void recordFailure() {

@@ -1,10 +1,13 @@
 package io.docfed.source.node.prepare;
 
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.docfed.commitlog.Commit;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
 import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.version.VersionedStore;
@@ -44,7 +47,7 @@ public final class CheckedMoves {
 
   /** Durably records the removals of an amendment that has read the snapshot. */
   synchronized void add(HashCode bodyHash, long snapshot, DocumentChange removals) {
-    String key = PREFIX + bodyHash;
+    String key = formatKey(bodyHash, removals.id());
     Move other = movesByKey.get(key);
     if (other == null || other.snapshot() < snapshot) {
       ByteWriter output = new ByteWriter();
@@ -56,6 +59,11 @@ public final class CheckedMoves {
     }
   }
 
+  /** The documents of a transaction share its hash. */
+  private static String formatKey(HashCode bodyHash, DocumentId id) {
+    return PREFIX + bodyHash + "/" + Hashing.sha256().hashBytes(Codecs.encode(id::write));
+  }
+
   /** Runs a write or a dry run of the commits, which fails if a move would destroy data. */
   public void runWithMovedRows(List<? extends Commit> commits, Runnable write) {
     if (movesByKey.isEmpty()) {
@@ -65,7 +73,9 @@ public final class CheckedMoves {
     store.setMovedRows(
         commits.stream()
             .flatMap(commit -> commit.amendments().stream())
-            .map(amendment -> movesByKey.get(PREFIX + amendment.info().bodyHash()))
+            .map(
+                amendment ->
+                    movesByKey.get(formatKey(amendment.info().bodyHash(), amendment.documentId())))
             .filter(Objects::nonNull)
             .map(Move::removals)
             .toList());

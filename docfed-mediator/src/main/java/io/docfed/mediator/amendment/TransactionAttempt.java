@@ -1,0 +1,210 @@
+package io.docfed.mediator.amendment;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Ordering;
+import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.Decision;
+import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.TransactionRequest;
+import io.docfed.mediator.read.QueryContext;
+import io.docfed.model.Deadline;
+import io.docfed.model.DefinitionChangedException;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
+import io.docfed.model.change.Snapshot;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.Codecs;
+import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** One pass of read, prepare and commit for amendments of several documents. */
+final class TransactionAttempt {
+  /** The documents that are read at once. Their calls to one source share messages. */
+  private static final int CONCURRENT_DOCUMENTS = 64;
+
+  /** The other amendments of a shard wait for at most this many dry runs. */
+  private static final int DOCUMENTS_PER_PREPARE = 128;
+
+  private final CoordinatorContext context;
+  private final PolicyGuard guard;
+  private final Snapshot snapshot;
+  private final QueryContext limits;
+  private final AtomicLong byteCount = new AtomicLong();
+  private final Map<Shard, List<DocumentChange>> changesByShard = new ConcurrentHashMap<>();
+
+  TransactionAttempt(
+      CoordinatorContext context, PolicyGuard guard, Snapshot snapshot, QueryContext limits) {
+    this.context = context;
+    this.guard = guard;
+    this.snapshot = snapshot;
+    this.limits = limits;
+  }
+
+  /** Returns null if the log has rejected the commit, because a document has changed meanwhile. */
+  PendingAmendment.@Nullable Result run(List<AmendmentRequest> requests, long epoch) {
+    List<DocumentWrite> writes = mapConcurrently(requests, this::computeWrite);
+    // The rows are held decoded, encoded, and in the message to the log.
+    long heapBytes = 6 * byteCount.get();
+    limits.getGovernor().reserveMemory(heapBytes);
+    try {
+      var _ = mapConcurrently(List.copyOf(changesByShard.entrySet()), this::prepareShard);
+      limits.getDeadline().check();
+      return commitWrites(new TransactionRequest(snapshot.number(), epoch, writes));
+    } finally {
+      limits.getGovernor().releaseMemory(heapBytes);
+    }
+  }
+
+  /** Throws the first failure, once the tasks that had started have ended. */
+  private <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> task) {
+    AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+    List<R> results =
+        inputs.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_DOCUMENTS,
+                    input -> {
+                      try {
+                        limits.getDeadline().check();
+                        return failure.get() == null
+                            ? Optional.of(task.apply(input))
+                            : Optional.<R>empty();
+                      } catch (RuntimeException e) {
+                        failure.compareAndSet(null, e);
+                        return Optional.<R>empty();
+                      }
+                    }))
+            .flatMap(Optional::stream)
+            .toList();
+    RuntimeException first = failure.get();
+    if (first != null) {
+      throw first;
+    }
+    return results;
+  }
+
+  private DocumentWrite computeWrite(AmendmentRequest request) {
+    DocumentId id = request.id();
+    ListMultimap<Source, RowChange> rowsBySource =
+        MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    try {
+      DocumentDraft draft =
+          context.readDraft(new SourceReader(context, id, snapshot, List.of(request)), guard);
+      draft.checkPreconditions(request, guard);
+      checkNeedsNoOwner(request, draft.getHeader());
+      draft.readItems(List.of(request));
+      draft.apply(
+          request,
+          guard,
+          (source, change) -> {
+            refuseIfLive(source);
+            TransactionPlan.checkSize(0, byteCount.addAndGet(Codecs.encode(change::write).length));
+            rowsBySource.put(source, change);
+          });
+    } catch (DocfedException e) {
+      throw nameDocument(id, guard.redactRefusal(id, e));
+    }
+    List<ChangePart> parts = new ArrayList<>();
+    int headerPartCount = 0;
+    for (Source source : rowsBySource.keySet()) {
+      Shard shard = context.federation().getShard(source, id);
+      List<RowChange> rows =
+          Ordering.from(
+                  Comparator.comparing(
+                      (RowChange row) -> row.fragmentIndex() != Schema.HEADER_INDEX))
+              .sortedCopy(rowsBySource.get(source));
+      DocumentChange change = new DocumentChange(id, rows);
+      changesByShard
+          .computeIfAbsent(shard, _ -> Collections.synchronizedList(new ArrayList<>()))
+          .add(change);
+      // Readers of the log expect the parts with header rows first.
+      parts.add(
+          rows.getFirst().fragmentIndex() == Schema.HEADER_INDEX ? headerPartCount++ : parts.size(),
+          ChangePart.encode(new ShardChange(shard.getName(), change)));
+    }
+    return new DocumentWrite(id, request.info(), parts);
+  }
+
+  private static DocfedException nameDocument(DocumentId id, DocfedException error) {
+    return error instanceof DefinitionChangedException || !error.getUnreachableSources().isEmpty()
+        ? error
+        : new DocfedException(error.getCode(), "document " + id + ": " + error.getMessage(), error);
+  }
+
+  /** These requests must pass a barrier of each live source that can hold the document. */
+  private void checkNeedsNoOwner(AmendmentRequest request, @Nullable Row header) {
+    if (request.operation() instanceof AmendmentRequest.Update
+        && request.expectedVersion() == null) {
+      return;
+    }
+    for (Source source : context.federation().listLiveSources()) {
+      if (header == null
+          ? context.federation().getRootGroup().sources().contains(source)
+          : ChangeRouter.holdsDocument(source, header)) {
+        refuseIfLive(source);
+      }
+    }
+  }
+
+  private static void refuseIfLive(Source source) {
+    if (source.isLive()) {
+      throw new DocfedException(
+          ErrorCode.UNSUPPORTED_QUERY,
+          "a transaction of several documents cannot involve the live source %s; change one document at a time"
+              .formatted(source));
+    }
+  }
+
+  private boolean prepareShard(Map.Entry<Shard, List<DocumentChange>> entry) {
+    Shard shard = entry.getKey();
+    for (List<DocumentChange> changes : Lists.partition(entry.getValue(), DOCUMENTS_PER_PREPARE)) {
+      limits.getDeadline().check();
+      SourceCalls<Void> call = new SourceCalls<>();
+      call.add(
+          shard.source(),
+          context
+              .writer()
+              .prepare(shard, changes, snapshot, Deadline.after(PageFetcher.CALL_TIMEOUT)));
+      try {
+        call.awaitWrites();
+      } catch (DocfedException e) {
+        throw guard.redactRefusal(changes.getFirst().id(), e);
+      }
+    }
+    return true;
+  }
+
+  private PendingAmendment.@Nullable Result commitWrites(TransactionRequest request) {
+    try {
+      return switch (context.log().commitTransaction(request, Deadline.createUnlimited())) {
+        case Decision.Accepted(long number) -> new PendingAmendment.Accepted(number);
+        case Decision.Duplicate _ -> new PendingAmendment.Duplicate();
+        case Decision.Aborted _ -> new PendingAmendment.Fenced();
+        case Decision.Conflict _ -> null;
+      };
+    } catch (DocfedException e) {
+      return e.getCode() == ErrorCode.LIMIT_EXCEEDED
+          ? new PendingAmendment.Refused(e)
+          : new PendingAmendment.Unknown();
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package io.docfed.server.postgres;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
+import io.docfed.commitlog.LogIndex;
+import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.access.Role;
+import io.docfed.mediator.amendment.AmendmentOutcome;
+import io.docfed.mediator.amendment.TransactionPlan;
+import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.expression.SqlValues;
+import io.docfed.model.id.DocumentId;
+import io.docfed.model.io.ByteWriter;
+import io.docfed.planner.sql.SqlException;
+import io.docfed.server.request.ActiveRequest;
+import io.docfed.server.request.Client;
+import io.docfed.server.request.Operation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Prepares and commits the write statements of one session. Each is a transaction of its own. */
+final class WriteRunner {
+  /** What a statement has changed. The portal is null without RETURNING. */
+  record Outcome(String tag, @Nullable Portal returning) {}
+
+  /** Makes a portal of the session for a query that a write needs. */
+  interface PortalFactory {
+    Portal createPortal(
+        PreparedStatement query, List<@Nullable Object> parameters, SettingValues settings);
+  }
+
+  private final PostgresProtocol protocol;
+  private final Client client;
+  private final QueryRunner queries;
+  private final Transaction transaction;
+  private final PortalFactory portals;
+  private volatile @Nullable ActiveRequest runningRequest;
+
+  WriteRunner(
+      PostgresProtocol protocol,
+      Client client,
+      QueryRunner queries,
+      Transaction transaction,
+      PortalFactory portals) {
+    this.protocol = protocol;
+    this.client = client;
+    this.queries = queries;
+    this.transaction = transaction;
+    this.portals = portals;
+  }
+
+  /** Cancels the running statement, unless it is already committing. Thread-safe. */
+  void cancel() {
+    ActiveRequest request = runningRequest;
+    if (request != null) {
+      request.cancel();
+    }
+  }
+
+  PreparedStatement prepare(
+      String sql, List<Integer> typeOids, Principal user, long timeoutMillis) {
+    if (user.role() == Role.ANALYST) {
+      throw queries.auditRejection(
+          sql,
+          user,
+          new DocfedException(ErrorCode.FORBIDDEN, "changing documents requires the role officer"));
+    }
+    WriteStatement statement = WriteParser.parse(sql, protocol.schema.get());
+    List<Integer> oids = new ArrayList<>(typeOids);
+    oids.addAll(Collections.nCopies(Math.max(0, statement.parameterCount() - oids.size()), 0));
+    if (oids.size() > statement.parameterCount()) {
+      throw new PostgresException(
+          PostgresException.PROTOCOL_VIOLATION,
+          "the statement declares a parameter that it does not use");
+    }
+    try {
+      PreparedStatement rows = queries.prepare(statement.rowsSql(), oids, user, timeoutMillis);
+      PreparedStatement returning =
+          statement.returningSql() == null
+              ? null
+              : queries.prepare(
+                  statement.returningSql(),
+                  Lists.transform(rows.wireTypes(), PostgresType::getOid),
+                  user,
+                  timeoutMillis);
+      return new PreparedStatement(
+          new Command.PreparedWrite(statement, rows, returning),
+          sql.length() + rows.sizeBytes() + (returning == null ? 0 : returning.sizeBytes()),
+          rows.wireTypes(),
+          List.of(),
+          returning == null ? null : returning.columns());
+    } catch (SqlException e) {
+      // The position is one in a query that the client has not written.
+      throw new PostgresException(
+          PostgresException.getSqlState(e),
+          e.getMessage().replaceFirst("^line \\d+, column \\d+: ", ""));
+    }
+  }
+
+  Outcome commitStatement(
+      Portal portal, Command.PreparedWrite write, Supplier<Principal> authenticator) {
+    SettingValues settings = portal.settings;
+    String chosenId = settings.getValue(SessionSettings.AMENDMENT_ID);
+    String amendmentId = chosenId.isEmpty() ? UUID.randomUUID().toString() : chosenId;
+    Principal user = authenticator.get();
+    ActiveRequest request = protocol.tracker.begin(Operation.AMENDMENT, user, client);
+    List<@Nullable Object> auditedValues = new ArrayList<>(portal.parameters);
+    auditedValues.addFirst(amendmentId);
+    request.describe(write.statement().sql(), auditedValues);
+    runningRequest = request;
+    long number;
+    try {
+      checkWritable(settings, user);
+      Deadline deadline = request.start(settings.getTimeoutMillis()).getDeadline();
+      request.auditStart();
+      TransactionPlan plan =
+          TransactionPlan.createComputed(
+              amendmentId,
+              Strings.emptyToNull(settings.getValue(SessionSettings.REASON)),
+              encodeStatement(write.statement(), portal),
+              snapshot -> {
+                request.getTicket().suspend();
+                List<byte[]> amendments = readAmendments(portal, write, snapshot, user);
+                request.getTicket().resume(deadline);
+                if (!authenticator.get().equals(user)) {
+                  throw new DocfedException(
+                      ErrorCode.FORBIDDEN,
+                      "the user's role or policy changed during the statement");
+                }
+                return amendments;
+              });
+      number = getCommitNumber(protocol.transactions.commitPlan(plan, request), amendmentId);
+      request.recordResult(-1, number == 0 ? -1 : number);
+    } catch (DocfedException e) {
+      throw request.recordFailure(e);
+    } finally {
+      runningRequest = null;
+      request.auditOutcomeOfChange();
+      request.finish();
+    }
+    transaction.recordWrite(number != 0);
+    return describeCommit(portal, write, number);
+  }
+
+  private void checkWritable(SettingValues settings, Principal user) {
+    if (user.role() == Role.ANALYST) {
+      throw new DocfedException(
+          ErrorCode.FORBIDDEN, "changing documents requires the role officer");
+    }
+    if (settings.isEnabled(SessionSettings.DEFAULT_READ_ONLY)
+        || settings.isEnabled(SessionSettings.READ_ONLY)
+        || transaction.findSnapshot(settings) != null) {
+      throw new PostgresException(
+          PostgresException.READ_ONLY_TRANSACTION,
+          "cannot change documents in a read-only transaction, or at an earlier snapshot");
+    }
+    if (transaction.isInBlock()) {
+      throw new PostgresException(
+          PostgresException.ACTIVE_TRANSACTION,
+          "INSERT, UPDATE and DELETE cannot run inside a transaction block, because each commits at once; turn on your client's autocommit");
+    }
+  }
+
+  private static byte[] encodeStatement(WriteStatement statement, Portal portal) {
+    ByteWriter output = new ByteWriter();
+    output.writeString(statement.sql().strip());
+    portal.parameters.forEach(value -> output.writeString(value == null ? "" : "=" + value));
+    return output.toByteArray();
+  }
+
+  private List<byte[]> readAmendments(
+      Portal portal, Command.PreparedWrite write, long snapshot, Principal user) {
+    SettingValues settings =
+        selectSnapshot(portal.settings, snapshot)
+            .withValue(SessionSettings.MAX_COLLECTION_SIZE, "unlimited", false);
+    List<byte[]> rows =
+        queries.readJsonRows(portals.createPortal(write.rows(), portal.parameters, settings), user);
+    return rows.stream()
+        .map(row -> write.statement().createAmendment(row, rows.size() == 1))
+        .toList();
+  }
+
+  private static SettingValues selectSnapshot(SettingValues settings, long snapshot) {
+    return settings
+        .withValue(SessionSettings.SNAPSHOT, Long.toString(snapshot), false)
+        .withValue(SessionSettings.ALLOW_PARTIAL, "off", false);
+  }
+
+  /** Returns 0 if the statement has found no document. */
+  private static long getCommitNumber(AmendmentOutcome outcome, String amendmentId) {
+    return switch (outcome) {
+      case AmendmentOutcome.Committed(long number) -> number;
+      case AmendmentOutcome.Aborted aborted -> {
+        if (aborted.error() != null) {
+          throw aborted.error();
+        }
+        yield 0;
+      }
+      case AmendmentOutcome.Pending _ ->
+          throw new PostgresException(
+              PostgresException.COMPLETION_UNKNOWN,
+              "the outcome is unknown: SET amendment_id = %s and repeat the statement, which then commits at most once"
+                  .formatted(SqlValues.formatLiteral(amendmentId)));
+    };
+  }
+
+  /** The log names the documents, since an earlier run of the statement may have committed. */
+  private Outcome describeCommit(Portal portal, Command.PreparedWrite write, long number) {
+    WriteStatement.Kind kind = write.statement().kind();
+    if (number == 0) {
+      return new Outcome(kind.formatTag(0), null);
+    }
+    LogIndex.ChangedDocuments changed = protocol.transactions.readTransaction(number);
+    List<@Nullable Object> parameters = new ArrayList<>(portal.parameters);
+    parameters.add(changed.ids().toList().stream().map(DocumentId::getStoredValue).toList());
+    long snapshot = kind == WriteStatement.Kind.DELETE ? changed.previousSnapshot() : number;
+    return new Outcome(
+        kind.formatTag(changed.ids().size()),
+        write.returning() == null
+            ? null
+            : portals.createPortal(
+                write.returning(), parameters, selectSnapshot(portal.settings, snapshot)));
+  }
+}
