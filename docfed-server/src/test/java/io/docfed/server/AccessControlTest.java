@@ -1,6 +1,5 @@
 package io.docfed.server;
 
-import java.sql.Statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +26,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -154,9 +154,12 @@ class AccessControlTest extends ClusterTestBase {
             .containsExactly("1.50");
         Statement statement = connection.createStatement();
         if (role.equals("analyst")) {
-          assertThatThrownBy(() -> statement.execute("DELETE FROM orders")).isInstanceOf(SQLException.class).hasMessageContaining("role officer");
+          assertThatThrownBy(() -> statement.execute("DELETE FROM orders"))
+              .isInstanceOf(SQLException.class)
+              .hasMessageContaining("role officer");
         } else {
-          assertThat(statement.executeUpdate("DELETE FROM orders WHERE order_id = 999999")).isZero();
+          assertThat(statement.executeUpdate("DELETE FROM orders WHERE order_id = 999999"))
+              .isZero();
         }
       }
     }

@@ -46,12 +46,12 @@ class TransactionTest {
       """
       document: orders
       identity: {id: BIGINT}
-      fields: {region: VARCHAR, total: "DECIMAL(12,2)", code: "VARCHAR?", placed_at: "TIMESTAMP?", extra: "JSON?"}
+      fields: {region: VARCHAR, total: "DECIMAL(12,2)", code: "VARCHAR?", placed_at: "TIMESTAMP?", extra: "JSON?", ratios: "DOUBLE[]?"}
       collections:
         lines: {number: INTEGER, quantity: INTEGER}
       sources:
-        north: {view: "SELECT id, region, total, code, placed_at, extra FROM orders WHERE region = 'N'", shards: 2}
-        south: {view: "SELECT id, region, total, code, placed_at, extra FROM orders WHERE region = 'S'"}
+        north: {view: "SELECT id, region, total, code, placed_at, extra, ratios FROM orders WHERE region = 'N'", shards: 2}
+        south: {view: "SELECT id, region, total, code, placed_at, extra, ratios FROM orders WHERE region = 'S'"}
         stock: {view: "SELECT id, lines FROM orders"}
       materialized_views:
         headers: {fields: ["*"]}
@@ -67,7 +67,7 @@ class TransactionTest {
     try (Connection owner = postgres.getServer().connect("postgres")) {
       execute(
           owner,
-          "CREATE TABLE orders (id bigint PRIMARY KEY, region text NOT NULL, total numeric(12,2) NOT NULL CHECK (total >= 0), code text UNIQUE, placed_at timestamp, extra jsonb)");
+          "CREATE TABLE orders (id bigint PRIMARY KEY, region text NOT NULL, total numeric(12,2) NOT NULL CHECK (total >= 0), code text UNIQUE, placed_at timestamptz, extra jsonb, ratios float8[])");
     }
     ObjectNode definition = (ObjectNode) new YAMLMapper().readTree(FEDERATION);
     definition
@@ -145,12 +145,13 @@ class TransactionTest {
       List<String> versions =
           query(
               connection,
-              "UPDATE orders o SET region = CASE WHEN region IS DISTINCT FROM 'N' THEN 'N' ELSE 'S' END, total = total + ?, code = 'it''s ' || id WHERE id <= ? AND NOT EXISTS (SELECT 1 FROM o.lines l WHERE l.quantity > 9) RETURNING _version",
+              "UPDATE orders o SET region = CASE WHEN region IS DISTINCT FROM 'N' THEN 'N' ELSE 'S' END, total = total + ?, ratios = ARRAY[0.1, id], code = 'it''s ' || id WHERE id <= ? AND NOT EXISTS (SELECT 1 FROM o.lines l WHERE l.quantity > 9) RETURNING _version",
               10,
               2);
       assertThat(versions).hasSize(2).containsOnly(versions.getFirst());
       assertThat(client.getDocument("orders", 1).requireSuccess().toString())
-          .contains("\"region\":\"S\"", "11.1", "it's 1", "2027-01-02T03:04", "\"quantity\":5");
+          .contains(
+              "\"region\":\"S\"", "11.1", "[0.1,1", "it's 1", "2027-01-02T03:04", "\"quantity\":5");
       assertThat(query(connection, "DELETE FROM orders WHERE id <= 2 RETURNING code || ?", "!"))
           .containsExactly("it's 1!", "it's 2!");
       assertThat(execute(connection, "DELETE FROM orders WHERE id <= 2")).isZero();

@@ -73,7 +73,9 @@ public final class TransactionEndpoint {
     ticket.suspend();
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     InputStream input = exchange.getBodyStream();
-    for (byte[] part = input.readNBytes(PART_BYTES); part.length > 0; part = input.readNBytes(PART_BYTES)) {
+    for (byte[] part = input.readNBytes(PART_BYTES);
+        part.length > 0;
+        part = input.readNBytes(PART_BYTES)) {
       TransactionPlan.checkSize(0, (long) body.size() + part.length);
       ticket.reserveMemory(3L * part.length);
       body.write(part);

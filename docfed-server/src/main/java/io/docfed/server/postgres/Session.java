@@ -85,8 +85,7 @@ final class Session {
             client,
             runner,
             transaction,
-            (query, parameters, values) ->
-                new Portal(
+            (PreparedStatement query, List<@Nullable Object> parameters, SettingValues values) -> new Portal(
                     query,
                     parameters,
                     TEXT_FORMAT,

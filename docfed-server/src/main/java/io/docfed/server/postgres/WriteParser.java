@@ -198,7 +198,16 @@ final class WriteParser {
     if (Ascii.equalsIgnoreCase(expression, "default")) {
       throw PostgresException.createUnsupported("DEFAULT; omit the column, or give NULL");
     }
-    return "CAST((%s) AS %s)".formatted(expression, type);
+    return "CAST((%s) AS %s)".formatted(expression, formatType(type));
+  }
+
+  private static String formatType(DataType type) {
+    if (type.isArray()) {
+      return formatType(type.elementType()) + "[]";
+    }
+    return type.equals(DataType.JSON)
+        ? "jsonb"
+        : type.equals(DataType.DOUBLE) ? "double precision" : type.toString();
   }
 
   private String formatFrom() {
