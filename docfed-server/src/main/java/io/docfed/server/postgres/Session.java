@@ -85,7 +85,8 @@ final class Session {
             client,
             runner,
             transaction,
-            (PreparedStatement query, List<@Nullable Object> parameters, SettingValues values) -> new Portal(
+            (PreparedStatement query, List<@Nullable Object> parameters, SettingValues values) ->
+                new Portal(
                     query,
                     parameters,
                     TEXT_FORMAT,

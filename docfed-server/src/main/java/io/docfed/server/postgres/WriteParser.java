@@ -41,6 +41,7 @@ final class WriteParser {
           case UPDATE -> parser.parseUpdate();
           case DELETE -> parser.parseDelete();
         };
+    int rowsParameterCount = parser.tokens.getMaxParameterNumber();
     String returningList =
         parser.tokens.accept("returning") ? parser.tokens.readTextBefore() : null;
     if (!parser.tokens.isAtEnd()) {
@@ -59,6 +60,7 @@ final class WriteParser {
                     parser.formatFrom(),
                     parser.formatIdentity(),
                     parameterCount + 1),
+        rowsParameterCount,
         parameterCount);
   }
 

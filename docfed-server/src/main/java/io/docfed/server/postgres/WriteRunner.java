@@ -80,19 +80,23 @@ final class WriteRunner {
           "the statement declares a parameter that it does not use");
     }
     try {
-      PreparedStatement rows = queries.prepare(statement.rowsSql(), oids, user, timeoutMillis);
+      PreparedStatement rows =
+          queries.prepare(
+              statement.rowsSql(),
+              oids.subList(0, statement.rowsParameterCount()),
+              user,
+              timeoutMillis);
+      Collections.copy(oids, Lists.transform(rows.wireTypes(), PostgresType::getOid));
       PreparedStatement returning =
           statement.returningSql() == null
               ? null
-              : queries.prepare(
-                  statement.returningSql(),
-                  Lists.transform(rows.wireTypes(), PostgresType::getOid),
-                  user,
-                  timeoutMillis);
+              : queries.prepare(statement.returningSql(), oids, user, timeoutMillis);
       return new PreparedStatement(
           new Command.PreparedWrite(statement, rows, returning),
           sql.length() + rows.sizeBytes() + (returning == null ? 0 : returning.sizeBytes()),
-          rows.wireTypes(),
+          returning == null
+              ? rows.wireTypes()
+              : returning.wireTypes().subList(0, statement.parameterCount()),
           List.of(),
           returning == null ? null : returning.columns());
     } catch (SqlException e) {
@@ -180,7 +184,12 @@ final class WriteRunner {
         selectSnapshot(portal.settings, snapshot)
             .withValue(SessionSettings.MAX_COLLECTION_SIZE, "unlimited", false);
     List<byte[]> rows =
-        queries.readJsonRows(portals.createPortal(write.rows(), portal.parameters, settings), user);
+        queries.readJsonRows(
+            portals.createPortal(
+                write.rows(),
+                portal.parameters.subList(0, write.statement().rowsParameterCount()),
+                settings),
+            user);
     return rows.stream()
         .map(row -> write.statement().createAmendment(row, rows.size() == 1))
         .toList();

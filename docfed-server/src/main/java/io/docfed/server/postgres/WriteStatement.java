@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param returningSql takes the changed ids as one more parameter, or is null without RETURNING
  */
 record WriteStatement(
-    Kind kind, String sql, String rowsSql, @Nullable String returningSql, int parameterCount) {
+    Kind kind,
+    String sql,
+    String rowsSql,
+    @Nullable String returningSql,
+    int rowsParameterCount,
+    int parameterCount) {
   enum Kind {
     INSERT,
     UPDATE,
