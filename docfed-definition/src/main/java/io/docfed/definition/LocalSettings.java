@@ -49,7 +49,7 @@ public record LocalSettings(Topology topology, @Nullable ClusterFiles files) {
   }
 
   /**
-   * Like {@link #resolve}, but reuses the federation of {@code previous} if only replicas change.
+   * Like {@link #resolve}, but reuses the federation of {@code previous} if only replicas change, and parses no text again.
    */
   NodeDefinition resolveAfter(
       NodeDefinition previous,
@@ -74,7 +74,9 @@ public record LocalSettings(Topology topology, @Nullable ClusterFiles files) {
             previous.federation(),
             resolveTopology(definition, Suppliers.memoize(earlierVersions::get)),
             true)
-        : resolve(definition, earlierVersions);
+        : definition.federationText().equals(previous.definition().federationText())
+ ? new NodeDefinition(definition, definition.applyPlacement(previous.federation()), resolveTopology(definition, Suppliers.memoize(earlierVersions::get)))
+ : resolve(definition, earlierVersions);
   }
 
   private Topology resolveTopology(

@@ -163,7 +163,8 @@ public final class ClusterChange implements AutoCloseable {
         throw new ChangeAbortedException(String.valueOf(e.getMessage()));
       }
 
-      ChangeStateMachine.Finish finish =
+      coordinator.preload();
+ChangeStateMachine.Finish finish =
           coordinator.run(Deadline.after(TIMEOUT), unreachableTimeout, listener::onProgress);
       return switch (finish.outcome()) {
         case ACTIVE -> coordinator.awaitSwitch();

@@ -86,12 +86,8 @@ public record PlacementFile(
     PlacementFile previous = read(directory);
     Set<Topology.Node> added = new LinkedHashSet<>(previous.added);
     Set<Topology.Node> removed = new LinkedHashSet<>(previous.removed);
-    // A file may be from a history that a restore has discarded.
-    Set<String> reshardedNames =
-        new HashSet<>(
-            versions.getFirst().version() == CommitLog.INITIAL_DEFINITION_VERSION
-                ? Set.of()
-                : previous.rangesBySource.keySet());
+// After the loss of the log, the first version has the ranges that this file gave it.
+Set<String> reshardedNames = new HashSet<>(previous.rangesBySource.keySet());
     for (int i = 1; i < versions.size(); i++) {
       if (versions.get(i).wasMadeByController()) {
         Set<Topology.Node> before = new LinkedHashSet<>(versions.get(i - 1).nodes());

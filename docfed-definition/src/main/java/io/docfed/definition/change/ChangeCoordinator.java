@@ -1,5 +1,6 @@
 package io.docfed.definition.change;
 
+import io.docfed.definition.host.DefinitionHost;
 import com.google.common.collect.Maps;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
@@ -39,7 +40,8 @@ public final class ChangeCoordinator {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
   private static final Duration PROPOSAL_LEASE = Duration.ofSeconds(30);
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(3);
+private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
 
   private final DefinitionLog definitions;
   private final ClusterDefinition proposed;
@@ -130,27 +132,28 @@ public final class ChangeCoordinator {
     }
   }
 
-  /** Waits until the nodes serve the activated version. Returns those that do not. */
-  public List<String> awaitSwitch() {
-    try (Transport bound = transport.bindTo(DefinitionBinding.of(proposed.version()))) {
-      Map<String, CompletableFuture<byte[]>> answers = new LinkedHashMap<>();
-      for (Topology.Node node : proposed.nodes()) {
-        CompletableFuture<byte[]> answer = new CompletableFuture<>();
-        answers.put(node.name(), answer);
-        bound
-            .connect(topology.getNode(node.name()))
-            .send(
-                TrafficClass.INTERACTIVE,
-                CallGate.AWAIT_VERSION_METHOD,
-                new byte[0],
-                Deadline.after(SWITCH_TIMEOUT),
-                ResponseListener.createCompleting(answer));
-      }
-      return List.copyOf(
-          Maps.filterValues(answers, answer -> answer.handle((_, error) -> error != null).join())
-              .keySet());
-    }
-  }
+/** Has the running nodes parse the proposal. Otherwise requests wait for that after the activation. */
+public void preload() {
+var _ = callNodes(DefinitionBinding.UNBOUND_VERSION, DefinitionHost.PRELOAD_METHOD, proposed.encode(), PRELOAD_TIMEOUT);
+}
+
+/** Waits until the nodes serve the activated version. Returns those that do not. */
+public List<String> awaitSwitch() {
+return callNodes(proposed.version(), CallGate.AWAIT_VERSION_METHOD, new byte[0], SWITCH_TIMEOUT);
+}
+
+/** Returns the nodes whose call has failed. */
+private List<String> callNodes(long version, int method, byte[] payload, Duration timeout) {
+try (Transport bound = transport.bindTo(DefinitionBinding.of(version))) {
+Map<String, CompletableFuture<byte[]>> answers = new LinkedHashMap<>();
+for (Topology.Node node : proposed.nodes()) {
+CompletableFuture<byte[]> answer = new CompletableFuture<>();
+answers.put(node.name(), answer);
+bound.connect(topology.getNode(node.name())).send(TrafficClass.INTERACTIVE, method, payload, Deadline.after(timeout), ResponseListener.createCompleting(answer));
+}
+return List.copyOf(Maps.filterValues(answers, answer -> answer.handle((_, error) -> error != null).join()).keySet());
+}
+}
 
   private static @Nullable String reportProgress(Consumer<String> progress, String status) {
     try {

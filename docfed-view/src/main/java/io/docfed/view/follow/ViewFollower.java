@@ -138,17 +138,17 @@ public final class ViewFollower {
           lastFailure = e.toString();
           LOG.warn("The views cannot follow the commit log: {}", lastFailure);
         }
-        LockSupport.parkNanos(RETRY_DELAY.toNanos());
-      }
-    }
-  }
+        pauseUnlessStopped(); } }
+// Ends the wait of the gap filler.
+nextProgress.complete(true);
+}
 
   private void followPage() {
     List<Slice> slices = Lists.transform(listWriters(), SliceWriter::getSlice);
     boolean tracksHeaders = headerWrites.hasRanges();
     if (slices.isEmpty() && !tracksHeaders) {
       recordCurrent();
-      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      pauseUnlessStopped();
       return;
     }
     LogPosition after =
@@ -190,7 +190,12 @@ public final class ViewFollower {
     }
   }
 
-  private void recordCurrent() {
+  /** The cancelled call may have consumed the wake-up, and requests wait for this thread's end during a change of the definition. */
+private void pauseUnlessStopped() {
+if (!lifetime.isExpired()) { LockSupport.parkNanos(RETRY_DELAY.toNanos()); }
+}
+
+private void recordCurrent() {
     lastCurrentNanos = System.nanoTime();
     hasReachedHead = true;
   }
