@@ -90,3 +90,19 @@ Large stores and high rates were not measured. A store's reopening replays its u
 ## A replica that misses a remapping
 
 The vote on a new mapping compares the two columns at the commit that activates it. A replica that was down compared them at its own, earlier position, where an amendment that it lacked could make them differ, and stayed refused. Ignoring the amended rows was rejected, because the store's checksums are incremental and would start from wrong values. Instead the node applies each missed amendment under the mapping of its own version, and compares again.
+
+## A shorter switch
+
+Under `docfed bench`, every change stalled all searches for about 1.6 s. The cluster was that of the [splits' measurements](shard-splits.md#measurements), with a usual p99 of 11 to 58 ms. Each cell is the p99 and the slowest search, in ms, from the command's start to 5 s after its end. One run each, and no request failed.
+
+| Step | Add a view | Add an index to a view | Add a field | Add a port |
+|---|--:|--:|--:|--:|
+| before | 1,602, 1,735 | 1,601, 2,014 | 1,526, 1,667 | not measured |
+| the next runtime keeps the connections and the statistics | 884, 980 | 963, 1,334 | 1,283, 1,420 | 416, 509 |
+| and the nodes parse the proposal before its activation | 505, 667 | 294, 492 | 893, 1,228 | 162, 313 |
+
+Connections and statistics were not measured apart. A call now carries its own version, so two runtimes can share a connection. Timestamps in the last run showed what remained. A view thread slept through its stop for up to 120 ms, and a mediator waited about 200 ms for the slowest view node. Both are fixed, and their gain is not in the table. An added field still reopens its source's store and each slice of a view over `*`, for about a second, while the searches fall back to those same sources. That needs a store that takes a field in place, which was not built.
+
+## The size of the code
+
+The source node's life cycle and definition code was to shrink, and has not. Before this design it had 2,799 lines in 12 classes, from `LogFollower` to `ViewActivation`. The packages `lifecycle` and `definition`, `SourceNode` and the three classes that apply commits have about 3,760. All the reconciling classes are deleted, but votes, proposals, learners and removed nodes are new.

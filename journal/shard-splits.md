@@ -26,9 +26,9 @@ A child's learner is an ordinary replica, under the active definition with the s
 ## Invariants
 
 - **S1** Under each version, every id of a source belongs to exactly one shard, and every shard has a member. One version removes a parent and adds both children.
-- **S2** A commit names only shards of the version that is active at its number (D3). So a lineage has each change of an id exactly once, in order.
+- **S2** A lineage has each change of an id exactly once, in order. The log merges the lineage's commits by number, so this does not depend on the parent getting none after the split.
 - **S3** A child's store holds only its own ids, at every snapshot. Every path into it filters: commits, imports, copies and backups.
-- **S4** A child that has copied its parent can read every snapshot from the log's horizon on. So cursors and snapshots from before the split read the same rows.
+- **S4** A child that has copied its parent can read every snapshot from the log's horizon on. So cursors and snapshots from before the split read the same rows. If no ready replica of the parent has that snapshot, as after a restore, the child has the oldest that one has.
 - **S5** Some member of each child holds every import of its lineage. All learners vote, and the log refuses the version if an import follows a vote (P2).
 - **S6** The parent's files stay until each descendant has current members (P3). Its nodes answer the requests of the earlier version until those have ended.
 - **S7** A write that was prepared on the parent commits before the version or never, because the version is a fence. Its mediator starts it again on the children.
@@ -50,3 +50,33 @@ As for a move, S5 does not survive the loss of all of a child's disks between th
 | | Copy at the horizon, and replay | Chosen. If the parent's snapshot of an import expires during a long copy, the child copies once more. |
 | Where the lineage is | A map in the log's state | Rejected. A learner needs it before the commit, and every archive and backup would need it too. |
 | | In the name | Chosen. |
+
+## Sizes and loads
+
+The controller splits a shard at `max_shard_mib`, and rolls the newest range over at 75% of that, which moves no data and so comes first. The new range starts an eighth of the newest range's ids ahead. If the ids overtake it before the activation, the rollover is cancelled and starts further on. If they are sparse, the new range stays empty, and the old one is split. A live mirror gets no range, because its owner may insert any id.
+
+A replica's load is its rate of subqueries, which the controller already gets with each status. The process's CPU time would be a better measure, but includes its compiler and its own copy, and needs a new field in the agents' reports. Subqueries of different cost count alike.
+
+## Checks
+
+- `PlacementSimulation` runs splits and rollovers with its crashes, stale observations and old and empty disks, for 60 more seeds. It catches three more injected defects: a reshard with one vote, a split that ignores an import after the votes, and a rollover that ignores a create after its check. It models a disk as a count of imports, so it says nothing about the filters.
+- `ShardSplitTest` compares every recorded snapshot and a cursor after nested splits, for numeric and text ids. `SplitCopyTest` has a horizon above 0, and backups. `LiveReplicaChangeTest` splits mirrors under an owner's transactions. `PlacementTest` kills a learner, takes its disk, and kills a replica of the parent, under recorded traffic.
+
+What failed:
+
+- An import that began just after a split was refused, because an idle mediator had not noticed the version, and an import cannot be repeated. It now reads the head first.
+- After `restore --all`, a split never ended: the restored parent had no snapshot as old as the horizon, which stood still. I had expected the horizon to pass it within 10 minutes.
+- Under a new, empty log, the agents dropped the splits from `placement.json`, because no version of the controller showed them, and the files no longer loaded.
+
+## Measurements
+
+Three hosts as loopback addresses with TLS, 22 processes on four cores of a busy machine, 300,000 dossiers, `docfed bench` at 60 searches and 6 amendments a second. One run each. No request failed or was wrong in these windows.
+
+| Window | Length | p50 | p99 | Slowest |
+|---|--:|--:|--:|--:|
+| none | 87 s | 4 ms | 24 ms | 73 ms |
+| split of the tariff, about 200 MB with 2 replicas | 50 s | 15 ms | 835 ms | 1,365 ms |
+| rollover and then a split of one half, unaided, with an import every 2 s, after connections and statistics were [kept](cluster-definition.md#a-shorter-switch) | 60 s | 15 ms | 239 ms | 438 ms |
+| none, with those imports | 38 s | 6 ms | 71 ms | 121 ms |
+
+So the target of twice the usual p99 is missed here. The four learners start and build their stores on the cores that serve the searches, and the version gives each mediator a new runtime. Each learner has the parent export its half, so a shard with r replicas is read r times. Copying one replica of each child, and then its files, would read it once, and was not built. Larger shards and rates were not measured.

@@ -1,5 +1,6 @@
 package io.docfed.cli.backup;
 
+import io.docfed.model.config.ConfigException;
 import com.google.common.primitives.Ints;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
@@ -168,10 +169,11 @@ record BackupDirectory(ObjectStorage storage) {
   /** Returns the backup's federation, after checking that the cluster's is the same or later. */
   Federation loadFederation(ClusterConfig config) throws IOException {
     Federation backedUp = readFederation();
-    DefinitionPlanner.checkExtends(
-        backedUp,
-        FederationLoader.parse(config.federationText()),
-        ConfigNode.parse(ClusterDefinition.FILE_NAME, config.federationText()));
+    try {
+DefinitionPlanner.checkExtends(backedUp, FederationLoader.parse(config.federationText()), ConfigNode.parse(ClusterDefinition.FILE_NAME, config.federationText()));
+} catch (ConfigException e) {
+throw new ConfigException(e.getMessage() + ". If this machine's file is older than the backup, replace it by " + getFederationFile());
+}
     return backedUp;
   }
 

@@ -1,5 +1,7 @@
 package io.docfed.source.node.transfer;
 
+import java.time.Duration;
+import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogHead;
@@ -32,7 +34,9 @@ public record ParentCopier(
     Shard shard, CommitLog log, ShardStorage storage, List<Peer> parents, Deadline lifetime) {
   private static final Logger LOG = LoggerFactory.getLogger(ParentCopier.class);
 
-  public boolean hasParent() {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+public boolean hasParent() {
     return !parents.isEmpty();
   }
 
@@ -45,17 +49,18 @@ public record ParentCopier(
     String problem = "has no replica to copy";
     for (Peer parent : listParents()) {
       LogHead head = log.readHead(lifetime);
-      if (head.horizon() < minCommit) {
+      long snapshot = Math.max(head.horizon(), fetchOldestSnapshot());
+if (snapshot < minCommit) {
         return "no replica of its parent has sent them";
       }
       ExportScope scope = new ExportScope(shard.number(), IdRange.ALL, false);
       try (ShardExport export =
           ShardExport.openPart(
-              parent, head.snapshot().getLastCommit(shard), head.horizon(), scope)) {
+              parent, head.snapshot().getLastCommit(shard), snapshot, scope)) {
         startListener.accept(parent.getNode().name());
         Runnable canceller = export::close;
         lifetime.addCancelListener(canceller);
-        storage.replaceWithCopy(LogPosition.createUnverified(head.horizon()), export);
+        storage.replaceWithCopy(LogPosition.createUnverified(snapshot), export);
         lifetime.removeCancelListener(canceller);
         return null;
       } catch (DocfedException e) {
@@ -96,7 +101,21 @@ public record ParentCopier(
     return false;
   }
 
-  /** A random order spreads the learners of a split over the parent's replicas. */
+  /** Replicas that were restored from a backup have no earlier snapshot. Returns 0 if none is ready. */
+private long fetchOldestSnapshot() {
+long oldestSnapshot = Long.MAX_VALUE;
+for (Peer parent : parents) {
+try {
+SourceNodeStatus status = SourceNodeStatus.fetch(parent, Deadline.after(STATUS_TIMEOUT));
+if (status.state() == SourceNodeStatus.State.READY) { oldestSnapshot = Math.min(oldestSnapshot, status.oldestSnapshot()); }
+} catch (DocfedException e) {
+LOG.debug("Node {} does not answer: {}", parent.getNode().name(), e.getMessage());
+}
+}
+return oldestSnapshot == Long.MAX_VALUE ? 0 : oldestSnapshot;
+}
+
+/** A random order spreads the learners of a split over the parent's replicas. */
   private List<Peer> listParents() {
     List<Peer> shuffled = new ArrayList<>(parents);
     Collections.shuffle(shuffled);
