@@ -93,3 +93,5 @@ A member is moved like a replica, but its promotion is the log's [own change of 
 - An upgrade under that traffic missed its target there: 7 of 7,849 searches and 83 of 2,598 amendments took over 10 s or stayed pending, and none was wrong. Up to seven JVMs started at once on the cores that all five hosts shared. It was not repeated on separate machines.
 - An upgrade of five hosts took 137 s on four overloaded cores. With a repair timeout of 10 s, the slow restarts started six repairs, and each was rolled back when its replica returned.
 - A backup ran across a move, and a member of the log moved afterwards. `restore --all` brought back the earlier members. `cluster status --wait` then waited for the later member, which it had read before the log answered; it now follows the placement.
+- The first replacement of a dead mediator never ended. Its learner was added to its own topology twice, and exited. No run had added a mediator through the controller before, so `cluster join` with that role failed too.
+- After all members of the log had moved, a machine that was reinstalled from its plan never rejoined. An agent or a command that cannot reach the log now asks up to four other agents. Only one that has just read the log answers, so two outdated machines cannot mislead each other.

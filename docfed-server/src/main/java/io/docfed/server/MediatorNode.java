@@ -300,7 +300,7 @@ public final class MediatorNode implements AutoCloseable {
    * A mediator stores nothing that others rely on, so it serves even if the definition lacks it.
    */
   private Topology getTopology(NodeDefinition definition) {
-    return definition.definition().findNode(bootstrap.nodeName()) != null
+    return definition.runsNode(bootstrap.nodeName())
         ? definition.topology()
         : new Topology(
             Stream.concat(definition.topology().nodes().stream(), Stream.of(bootstrap.getNode()))

@@ -128,20 +128,8 @@ class ShardSplitTest {
     Reshard items = splits.splitShard("items", 0);
     writeOrders(2);
 
-    for (Topology.Node node : List.of(headers.learners().getFirst(), items.learners().getFirst())) {
-      federation.eraseNode(node.name());
-      federation.startUnlistedNode(node);
-    }
-    Polling.waitUntil(
-        "the replica has copied its peer",
-        () -> {
-          try (ClusterConnection connection =
-              new ClusterConnection(ClusterConfig.load(federation.getClusterFile().path()))) {
-            return connection
-                .fetchReadiness(new NodeConfig(headers.learners().getFirst(), null, null, null))
-                .isReady();
-          }
-        });
+splits.restartEmpty(headers.learners().getFirst());
+splits.restartEmpty(items.learners().getFirst());
     federation.stopNode(headers.learners().get(1).name());
     Polling.waitUntil(
         "the sources answer", () -> client.sendQuery(createQuery(false)).status() == 200);
@@ -197,8 +185,7 @@ class ShardSplitTest {
     assertThat(client.sendQuery(query).requireSuccess().get("rows"))
         .hasSize(700)
         .isEqualTo(expected);
-    federation.eraseNode(child.name());
-    federation.startUnlistedNode(child);
+    new ShardSplits(federation).restartEmpty(child);
     Polling.waitUntil("the child answers", () -> client.sendQuery(query).status() == 200);
     assertThat(
             client

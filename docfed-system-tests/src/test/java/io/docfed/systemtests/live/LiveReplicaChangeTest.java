@@ -67,9 +67,7 @@ class LiveReplicaChangeTest {
       splits.stopParents(split);
 
       // This child has no peer, so it replays its parent's load and captures.
-      Topology.Node child = split.learners().getLast();
-      cluster.federation().eraseNode(child.name());
-      cluster.federation().startUnlistedNode(child);
+      splits.restartEmpty(split.learners().getLast());
       cluster.databases().transferQuantities(20);
       cluster.assertMirrorsEqualDatabases();
     }
