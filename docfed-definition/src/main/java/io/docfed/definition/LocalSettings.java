@@ -49,7 +49,8 @@ public record LocalSettings(Topology topology, @Nullable ClusterFiles files) {
   }
 
   /**
-   * Like {@link #resolve}, but reuses the federation of {@code previous} if only replicas change, and parses no text again.
+   * Like {@link #resolve}, but reuses the federation of {@code previous} if only replicas change,
+   * and parses no text again.
    */
   NodeDefinition resolveAfter(
       NodeDefinition previous,
@@ -75,8 +76,11 @@ public record LocalSettings(Topology topology, @Nullable ClusterFiles files) {
             resolveTopology(definition, Suppliers.memoize(earlierVersions::get)),
             true)
         : definition.federationText().equals(previous.definition().federationText())
- ? new NodeDefinition(definition, definition.applyPlacement(previous.federation()), resolveTopology(definition, Suppliers.memoize(earlierVersions::get)))
- : resolve(definition, earlierVersions);
+            ? new NodeDefinition(
+                definition,
+                definition.applyPlacement(previous.federation()),
+                resolveTopology(definition, Suppliers.memoize(earlierVersions::get)))
+            : resolve(definition, earlierVersions);
   }
 
   private Topology resolveTopology(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import io.docfed.cli.Main;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ClusterFile;
@@ -35,6 +36,9 @@ class ClusterOperationsTest {
       ObjectNode federation = new CustomsConfig(2).toTree();
       applyFederation(cluster, federation).requireSuccess();
       Map<String, JsonNode> after = cluster.fetchStatus();
+      for (JsonNode status : Iterables.concat(before.values(), after.values())) {
+        ((ObjectNode) status).remove("disk_free_bytes");
+      }
       assertThat(after.keySet().stream().filter(name -> !after.get(name).equals(before.get(name))))
           .as("nodes that were started")
           .containsExactly("port-02");

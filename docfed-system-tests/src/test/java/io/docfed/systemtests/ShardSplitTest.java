@@ -8,8 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.docfed.benchmark.customs.CustomsDataSet;
 import io.docfed.cli.node.ClusterConfig;
-import io.docfed.cli.node.ClusterConnection;
-import io.docfed.cli.node.NodeConfig;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.definition.placement.Reshard;
@@ -128,8 +126,8 @@ class ShardSplitTest {
     Reshard items = splits.splitShard("items", 0);
     writeOrders(2);
 
-splits.restartEmpty(headers.learners().getFirst());
-splits.restartEmpty(items.learners().getFirst());
+    splits.restartEmpty(headers.learners().getFirst());
+    splits.restartEmpty(items.learners().getFirst());
     federation.stopNode(headers.learners().get(1).name());
     Polling.waitUntil(
         "the sources answer", () -> client.sendQuery(createQuery(false)).status() == 200);

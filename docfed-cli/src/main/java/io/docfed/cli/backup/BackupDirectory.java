@@ -1,6 +1,5 @@
 package io.docfed.cli.backup;
 
-import io.docfed.model.config.ConfigException;
 import com.google.common.primitives.Ints;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
@@ -12,6 +11,7 @@ import io.docfed.definition.plan.DefinitionPlanner;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.config.ConfigException;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.storage.DataFormat;
@@ -170,10 +170,16 @@ record BackupDirectory(ObjectStorage storage) {
   Federation loadFederation(ClusterConfig config) throws IOException {
     Federation backedUp = readFederation();
     try {
-DefinitionPlanner.checkExtends(backedUp, FederationLoader.parse(config.federationText()), ConfigNode.parse(ClusterDefinition.FILE_NAME, config.federationText()));
-} catch (ConfigException e) {
-throw new ConfigException(e.getMessage() + ". If this machine's file is older than the backup, replace it by " + getFederationFile());
-}
+      DefinitionPlanner.checkExtends(
+          backedUp,
+          FederationLoader.parse(config.federationText()),
+          ConfigNode.parse(ClusterDefinition.FILE_NAME, config.federationText()));
+    } catch (ConfigException e) {
+      throw new ConfigException(
+          e.getMessage()
+              + ". If this machine's file is older than the backup, replace it by "
+              + getFederationFile());
+    }
     return backedUp;
   }
 

@@ -164,7 +164,7 @@ public final class ClusterChange implements AutoCloseable {
       }
 
       coordinator.preload();
-ChangeStateMachine.Finish finish =
+      ChangeStateMachine.Finish finish =
           coordinator.run(Deadline.after(TIMEOUT), unreachableTimeout, listener::onProgress);
       return switch (finish.outcome()) {
         case ACTIVE -> coordinator.awaitSwitch();

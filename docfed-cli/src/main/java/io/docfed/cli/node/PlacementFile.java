@@ -8,7 +8,6 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.LogMembers;
 import io.docfed.commitlog.protocol.Membership;
 import io.docfed.definition.ClusterDefinition;
@@ -86,8 +85,8 @@ public record PlacementFile(
     PlacementFile previous = read(directory);
     Set<Topology.Node> added = new LinkedHashSet<>(previous.added);
     Set<Topology.Node> removed = new LinkedHashSet<>(previous.removed);
-// After the loss of the log, the first version has the ranges that this file gave it.
-Set<String> reshardedNames = new HashSet<>(previous.rangesBySource.keySet());
+    // After the loss of the log, the first version has the ranges that this file gave it.
+    Set<String> reshardedNames = new HashSet<>(previous.rangesBySource.keySet());
     for (int i = 1; i < versions.size(); i++) {
       if (versions.get(i).wasMadeByController()) {
         Set<Topology.Node> before = new LinkedHashSet<>(versions.get(i - 1).nodes());

@@ -1,24 +1,25 @@
 package io.docfed.cli.node;
 
-import io.docfed.rpc.Topology;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.definition.ClusterDefinition;
-import java.util.List;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.ShardLineage;
+import io.docfed.model.catalog.ShardRange;
+import io.docfed.rpc.Topology;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import io.docfed.cli.cluster.ClusterDirectory;
-import io.docfed.model.catalog.ShardLineage;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
-import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import io.docfed.model.catalog.ShardRange;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.docfed.model.catalog.Shard;
 
 class PlacementFileTest {
-private static final String FEDERATION =
-    """
+  private static final String FEDERATION =
+      """
     document: orders
     identity: {id: BIGINT}
     fields: {total: INTEGER}
@@ -26,8 +27,8 @@ private static final String FEDERATION =
       shop: {view: "SELECT * FROM orders"}
     """;
 
-private static final String NODES =
-    """
+  private static final String NODES =
+      """
     nodes:
       log-1: {role: commit-log, address: "127.0.0.1:1"}
       log-2: {role: commit-log, address: "127.0.0.1:2"}
@@ -35,24 +36,52 @@ private static final String NODES =
       shop: {role: source, source: shop, address: "127.0.0.1:4"}
     """;
 
-@TempDir private Path directory;
+  @TempDir private Path directory;
 
-private ClusterConfig loadConfig() {
-return ClusterConfig.parse(directory.resolve("cluster.yaml"), ClusterDirectory.formatPreamble("0".repeat(64)) + NODES, "federation.yaml", FEDERATION);
-}
+  private ClusterConfig loadConfig() {
+    return ClusterConfig.parse(
+        directory.resolve("cluster.yaml"),
+        ClusterDirectory.formatPreamble("0".repeat(64)) + NODES,
+        "federation.yaml",
+        FEDERATION);
+  }
 
-@Test
-void filesKeepASplitAlsoUnderANewLogAndLoseItUnderAnEarlierOne() throws IOException {
-ClusterDefinition first = ClusterDefinition.createInitial(loadConfig().getFiles(), Instant.EPOCH);
-List<Topology.Node> children = Stream.of(0, 1).map(bit -> new Topology.Node("child-" + bit, Topology.Role.SOURCE, "shop", ShardLineage.getChild(0, bit), "127.0.0.1", 5 + bit)).toList();
-ClusterDefinition split = first.createSuccessor(children, Map.of("shop", ShardRange.splitShard(ShardRange.createSingle(1), 0)), List.of(), Instant.EPOCH);
-PlacementFile.update(directory, List.of(first, split), List.of());
-assertThat(loadConfig().federation().getShards()).extracting(Shard::getName).containsExactly("shop.h0", "shop.h1");
+  @Test
+  void filesKeepASplitAlsoUnderANewLogAndLoseItUnderAnEarlierOne() throws IOException {
+    ClusterDefinition first =
+        ClusterDefinition.createInitial(loadConfig().getFiles(), Instant.EPOCH);
+    List<Topology.Node> children =
+        Stream.of(0, 1)
+            .map(
+                bit ->
+                    new Topology.Node(
+                        "child-" + bit,
+                        Topology.Role.SOURCE,
+                        "shop",
+                        ShardLineage.getChild(0, bit),
+                        "127.0.0.1",
+                        5 + bit))
+            .toList();
+    ClusterDefinition split =
+        first.createSuccessor(
+            children,
+            Map.of("shop", ShardRange.splitShard(ShardRange.createSingle(1), 0)),
+            List.of(),
+            Instant.EPOCH);
+    PlacementFile.update(directory, List.of(first, split), List.of());
+    assertThat(loadConfig().federation().getShards())
+        .extracting(Shard::getName)
+        .containsExactly("shop.h0", "shop.h1");
 
-PlacementFile.update(directory, List.of(ClusterDefinition.createInitial(loadConfig().getFiles(), Instant.EPOCH)), List.of());
-assertThat(loadConfig().getTopology().getNodes(Topology.Role.SOURCE)).isEqualTo(children);
+    PlacementFile.update(
+        directory,
+        List.of(ClusterDefinition.createInitial(loadConfig().getFiles(), Instant.EPOCH)),
+        List.of());
+    assertThat(loadConfig().getTopology().getNodes(Topology.Role.SOURCE)).isEqualTo(children);
 
-PlacementFile.update(directory, List.of(first), List.of());
-assertThat(loadConfig().federation().getShards()).extracting(Shard::getName).containsExactly("shop");
-}
+    PlacementFile.update(directory, List.of(first), List.of());
+    assertThat(loadConfig().federation().getShards())
+        .extracting(Shard::getName)
+        .containsExactly("shop");
+  }
 }

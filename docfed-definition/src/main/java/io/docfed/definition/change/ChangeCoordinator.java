@@ -1,6 +1,5 @@
 package io.docfed.definition.change;
 
-import io.docfed.definition.host.DefinitionHost;
 import com.google.common.collect.Maps;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
@@ -10,6 +9,7 @@ import io.docfed.definition.DefinitionLog;
 import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.Proposal;
 import io.docfed.definition.host.CallGate;
+import io.docfed.definition.host.DefinitionHost;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -41,7 +41,7 @@ public final class ChangeCoordinator {
   private static final Duration PROPOSAL_LEASE = Duration.ofSeconds(30);
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
   private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(3);
-private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
 
   private final DefinitionLog definitions;
   private final ClusterDefinition proposed;
@@ -132,28 +132,46 @@ private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
     }
   }
 
-/** Has the running nodes parse the proposal. Otherwise requests wait for that after the activation. */
-public void preload() {
-var _ = callNodes(DefinitionBinding.UNBOUND_VERSION, DefinitionHost.PRELOAD_METHOD, proposed.encode(), PRELOAD_TIMEOUT);
-}
+  /**
+   * Has the running nodes parse the proposal. Otherwise requests wait for that after the
+   * activation.
+   */
+  public void preload() {
+    var _ =
+        callNodes(
+            DefinitionBinding.UNBOUND_VERSION,
+            DefinitionHost.PRELOAD_METHOD,
+            proposed.encode(),
+            PRELOAD_TIMEOUT);
+  }
 
-/** Waits until the nodes serve the activated version. Returns those that do not. */
-public List<String> awaitSwitch() {
-return callNodes(proposed.version(), CallGate.AWAIT_VERSION_METHOD, new byte[0], SWITCH_TIMEOUT);
-}
+  /** Waits until the nodes serve the activated version. Returns those that do not. */
+  public List<String> awaitSwitch() {
+    return callNodes(
+        proposed.version(), CallGate.AWAIT_VERSION_METHOD, new byte[0], SWITCH_TIMEOUT);
+  }
 
-/** Returns the nodes whose call has failed. */
-private List<String> callNodes(long version, int method, byte[] payload, Duration timeout) {
-try (Transport bound = transport.bindTo(DefinitionBinding.of(version))) {
-Map<String, CompletableFuture<byte[]>> answers = new LinkedHashMap<>();
-for (Topology.Node node : proposed.nodes()) {
-CompletableFuture<byte[]> answer = new CompletableFuture<>();
-answers.put(node.name(), answer);
-bound.connect(topology.getNode(node.name())).send(TrafficClass.INTERACTIVE, method, payload, Deadline.after(timeout), ResponseListener.createCompleting(answer));
-}
-return List.copyOf(Maps.filterValues(answers, answer -> answer.handle((_, error) -> error != null).join()).keySet());
-}
-}
+  /** Returns the nodes whose call has failed. */
+  private List<String> callNodes(long version, int method, byte[] payload, Duration timeout) {
+    try (Transport bound = transport.bindTo(DefinitionBinding.of(version))) {
+      Map<String, CompletableFuture<byte[]>> answers = new LinkedHashMap<>();
+      for (Topology.Node node : proposed.nodes()) {
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        answers.put(node.name(), answer);
+        bound
+            .connect(topology.getNode(node.name()))
+            .send(
+                TrafficClass.INTERACTIVE,
+                method,
+                payload,
+                Deadline.after(timeout),
+                ResponseListener.createCompleting(answer));
+      }
+      return List.copyOf(
+          Maps.filterValues(answers, answer -> answer.handle((_, error) -> error != null).join())
+              .keySet());
+    }
+  }
 
   private static @Nullable String reportProgress(Consumer<String> progress, String status) {
     try {

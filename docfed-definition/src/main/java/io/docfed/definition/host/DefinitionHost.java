@@ -1,6 +1,5 @@
 package io.docfed.definition.host;
 
-import io.docfed.rpc.ServerCall;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -23,6 +22,7 @@ import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.DiskUsage;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.RpcServer;
+import io.docfed.rpc.ServerCall;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import java.io.IOException;
@@ -48,8 +48,8 @@ public final class DefinitionHost implements AutoCloseable {
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
-/** Takes a proposed definition, which the node parses so that its activation need not. */
-public static final int PRELOAD_METHOD = 402;
+  /** Takes a proposed definition, which the node parses so that its activation need not. */
+  public static final int PRELOAD_METHOD = 402;
 
   /** The node's role. Its methods run on the host's thread. */
   public interface Role {
@@ -87,7 +87,7 @@ public static final int PRELOAD_METHOD = 402;
   private @Nullable RpcServer server;
   private @Nullable Thread thread;
   private volatile @Nullable NodeDefinition active;
-private volatile @Nullable NodeDefinition preloaded;
+  private volatile @Nullable NodeDefinition preloaded;
   private volatile @Nullable DocfedException lastProblem;
 
   /** {@code isWriteMethod} tests the RPC methods that only the node's own version may call. */
@@ -103,7 +103,10 @@ private volatile @Nullable NodeDefinition preloaded;
   /** Listens, and follows the definition. {@code ownRoutes} answer whatever the version is. */
   public void start(Path dataDirectory, Routes ownRoutes, Role role) throws IOException {
     DiskUsage.addRoute(ownRoutes, dataDirectory);
-    server = transport.listen(bootstrap.getNode(), ownRoutes.addBlocking(PRELOAD_METHOD, this::preload).setFallback(gate::admit));
+    server =
+        transport.listen(
+            bootstrap.getNode(),
+            ownRoutes.addBlocking(PRELOAD_METHOD, this::preload).setFallback(gate::admit));
     thread = Thread.ofPlatform().daemon().name("definition").start(() -> followVersions(role));
   }
 
@@ -137,16 +140,19 @@ private volatile @Nullable NodeDefinition preloaded;
   }
 
   private byte[] preload(ServerCall call) {
-preloaded = resolve(ClusterDefinition.decode(call.getPayload()));
-return new byte[0];
-}
+    preloaded = resolve(ClusterDefinition.decode(call.getPayload()));
+    return new byte[0];
+  }
 
-public NodeDefinition resolve(ClusterDefinition definition) {
-NodeDefinition parsed = preloaded;
-// The log has only replaced the commit numbers in its history.
-if (parsed != null && parsed.getVersion() == definition.version() && parsed.definition().origin().equals(definition.origin())) {
-return new NodeDefinition(definition, parsed.federation(), parsed.topology(), parsed.changesOnlyReplicas());
-}
+  public NodeDefinition resolve(ClusterDefinition definition) {
+    NodeDefinition parsed = preloaded;
+    // The log has only replaced the commit numbers in its history.
+    if (parsed != null
+        && parsed.getVersion() == definition.version()
+        && parsed.definition().origin().equals(definition.origin())) {
+      return new NodeDefinition(
+          definition, parsed.federation(), parsed.topology(), parsed.changesOnlyReplicas());
+    }
     NodeDefinition known = active;
     return known == null
         ? definitions.resolve(definition, bootstrap.settings(), lifetime)

@@ -74,7 +74,7 @@ class SplitCopyTest {
         ShardBackup.write(file, cluster.shard, head.position(), export);
       }
       cluster.amend(10);
-cluster.emptyDisk(0);
+      cluster.emptyDisk(0);
 
       ShardBackup.restore(
           file,
@@ -84,16 +84,19 @@ cluster.emptyDisk(0);
       try (SourceNode child = cluster.startChild(1)) {
         ShardCluster.waitUntil(child::isReady);
         assertThat(findIds(child, cluster.readSnapshot().number()))
-            .containsExactly(DocumentId.of(STRIPE_SIZE), DocumentId.of(3 * STRIPE_SIZE)); }
+            .containsExactly(DocumentId.of(STRIPE_SIZE), DocumentId.of(3 * STRIPE_SIZE));
+      }
 
-// The restored parent cannot read the snapshot of the horizon, which precedes the backup.
-ShardBackup.restore(file, Orders.SCHEMA, cluster.shard, cluster.getDirectory(0));
-cluster.startNode(0);
-try (SourceNode child = cluster.startChild(0)) {
-ShardCluster.waitUntil(child::isReady);
-long snapshot = cluster.readSnapshot().number();
-assertThat(findIds(child, snapshot)).containsExactlyElementsOf(child.getStorage().getShard().selectIds(findIds(cluster.nodes[0], snapshot)));
-}
+      // The restored parent cannot read the snapshot of the horizon, which precedes the backup.
+      ShardBackup.restore(file, Orders.SCHEMA, cluster.shard, cluster.getDirectory(0));
+      cluster.startNode(0);
+      try (SourceNode child = cluster.startChild(0)) {
+        ShardCluster.waitUntil(child::isReady);
+        long snapshot = cluster.readSnapshot().number();
+        assertThat(findIds(child, snapshot))
+            .containsExactlyElementsOf(
+                child.getStorage().getShard().selectIds(findIds(cluster.nodes[0], snapshot)));
+      }
     }
   }
 

@@ -14,7 +14,6 @@ import io.docfed.definition.change.ChangeCoordinator;
 import io.docfed.definition.change.ChangeStateMachine;
 import io.docfed.definition.placement.Reshard;
 import io.docfed.model.Deadline;
-import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ShardSplits;

@@ -138,10 +138,12 @@ public final class ViewFollower {
           lastFailure = e.toString();
           LOG.warn("The views cannot follow the commit log: {}", lastFailure);
         }
-        pauseUnlessStopped(); } }
-// Ends the wait of the gap filler.
-nextProgress.complete(true);
-}
+        pauseUnlessStopped();
+      }
+    }
+    // Ends the wait of the gap filler.
+    nextProgress.complete(true);
+  }
 
   private void followPage() {
     List<Slice> slices = Lists.transform(listWriters(), SliceWriter::getSlice);
@@ -190,12 +192,17 @@ nextProgress.complete(true);
     }
   }
 
-  /** The cancelled call may have consumed the wake-up, and requests wait for this thread's end during a change of the definition. */
-private void pauseUnlessStopped() {
-if (!lifetime.isExpired()) { LockSupport.parkNanos(RETRY_DELAY.toNanos()); }
-}
+  /**
+   * The cancelled call may have consumed the wake-up, and requests wait for this thread's end
+   * during a change of the definition.
+   */
+  private void pauseUnlessStopped() {
+    if (!lifetime.isExpired()) {
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+    }
+  }
 
-private void recordCurrent() {
+  private void recordCurrent() {
     lastCurrentNanos = System.nanoTime();
     hasReachedHead = true;
   }

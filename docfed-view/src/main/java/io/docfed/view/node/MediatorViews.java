@@ -165,13 +165,24 @@ public final class MediatorViews implements ViewDirectory, ViewMonitor, AutoClos
       listLocalShards();
       hasListedReadyHost = true;
     }
-    return hasListedReadyHost && peers.stream().allMatch(peer -> statuses.containsKey(peer) || hasReadyReplica(peer));
-}
+    return hasListedReadyHost
+        && peers.stream().allMatch(peer -> statuses.containsKey(peer) || hasReadyReplica(peer));
+  }
 
-private boolean hasReadyReplica(Peer peer) {
-return peers.stream().anyMatch(other -> other.getNode().shardIndex() == peer.getNode().shardIndex()
- && statuses.getOrDefault(other, Optional.empty()).filter(status -> status.isReady() && status.views().stream().allMatch(view -> view.state() == ViewStatus.State.READY)).isPresent());
-}
+  private boolean hasReadyReplica(Peer peer) {
+    return peers.stream()
+        .anyMatch(
+            other ->
+                other.getNode().shardIndex() == peer.getNode().shardIndex()
+                    && statuses
+                        .getOrDefault(other, Optional.empty())
+                        .filter(
+                            status ->
+                                status.isReady()
+                                    && status.views().stream()
+                                        .allMatch(view -> view.state() == ViewStatus.State.READY))
+                        .isPresent());
+  }
 
   @Override
   public List<Replica> listReplicas() {

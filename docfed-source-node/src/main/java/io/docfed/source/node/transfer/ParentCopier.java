@@ -1,7 +1,5 @@
 package io.docfed.source.node.transfer;
 
-import java.time.Duration;
-import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogHead;
@@ -13,10 +11,12 @@ import io.docfed.model.id.IdRange;
 import io.docfed.rpc.Peer;
 import io.docfed.source.client.ExportScope;
 import io.docfed.source.client.ShardExport;
+import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.wire.DocumentDecoder;
 import io.docfed.source.wire.LoadChunk;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -36,7 +36,7 @@ public record ParentCopier(
 
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
-public boolean hasParent() {
+  public boolean hasParent() {
     return !parents.isEmpty();
   }
 
@@ -50,13 +50,12 @@ public boolean hasParent() {
     for (Peer parent : listParents()) {
       LogHead head = log.readHead(lifetime);
       long snapshot = Math.max(head.horizon(), fetchOldestSnapshot());
-if (snapshot < minCommit) {
+      if (snapshot < minCommit) {
         return "no replica of its parent has sent them";
       }
       ExportScope scope = new ExportScope(shard.number(), IdRange.ALL, false);
       try (ShardExport export =
-          ShardExport.openPart(
-              parent, head.snapshot().getLastCommit(shard), snapshot, scope)) {
+          ShardExport.openPart(parent, head.snapshot().getLastCommit(shard), snapshot, scope)) {
         startListener.accept(parent.getNode().name());
         Runnable canceller = export::close;
         lifetime.addCancelListener(canceller);
@@ -101,21 +100,25 @@ if (snapshot < minCommit) {
     return false;
   }
 
-  /** Replicas that were restored from a backup have no earlier snapshot. Returns 0 if none is ready. */
-private long fetchOldestSnapshot() {
-long oldestSnapshot = Long.MAX_VALUE;
-for (Peer parent : parents) {
-try {
-SourceNodeStatus status = SourceNodeStatus.fetch(parent, Deadline.after(STATUS_TIMEOUT));
-if (status.state() == SourceNodeStatus.State.READY) { oldestSnapshot = Math.min(oldestSnapshot, status.oldestSnapshot()); }
-} catch (DocfedException e) {
-LOG.debug("Node {} does not answer: {}", parent.getNode().name(), e.getMessage());
-}
-}
-return oldestSnapshot == Long.MAX_VALUE ? 0 : oldestSnapshot;
-}
+  /**
+   * Replicas that were restored from a backup have no earlier snapshot. Returns 0 if none is ready.
+   */
+  private long fetchOldestSnapshot() {
+    long oldestSnapshot = Long.MAX_VALUE;
+    for (Peer parent : parents) {
+      try {
+        SourceNodeStatus status = SourceNodeStatus.fetch(parent, Deadline.after(STATUS_TIMEOUT));
+        if (status.state() == SourceNodeStatus.State.READY) {
+          oldestSnapshot = Math.min(oldestSnapshot, status.oldestSnapshot());
+        }
+      } catch (DocfedException e) {
+        LOG.debug("Node {} does not answer: {}", parent.getNode().name(), e.getMessage());
+      }
+    }
+    return oldestSnapshot == Long.MAX_VALUE ? 0 : oldestSnapshot;
+  }
 
-/** A random order spreads the learners of a split over the parent's replicas. */
+  /** A random order spreads the learners of a split over the parent's replicas. */
   private List<Peer> listParents() {
     List<Peer> shuffled = new ArrayList<>(parents);
     Collections.shuffle(shuffled);
