@@ -53,6 +53,7 @@ public final class LiveSources {
           .add(mapping.view().selection().toString())
           .add(describeField(mapping.identity()));
       mapping.fields().forEach(field -> description.add(describeField(field)));
+      mapping.join().forEach((column, target) -> description.add(column + "=" + target));
     }
     return description.toString();
   }

@@ -59,7 +59,7 @@ public record FragmentMapping(
       } else if (!supportsJoins) {
         throw entry.createError(
             "join",
-            "needs a PostgreSQL source with read_only: true. Any other source finds a document's"
+            "needs a PostgreSQL source with read_only: true or mode: live. Any other source finds a document's"
                 + " items, to write or to follow them, by a column that holds the identity");
       } else if (fragments.isEmpty() || !fragments.getFirst().getFragment().isHeader()) {
         throw entry.createError("join", "needs a collection whose source also holds the header");

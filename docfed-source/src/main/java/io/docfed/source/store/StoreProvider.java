@@ -117,6 +117,11 @@ public interface StoreProvider {
    */
   default void releaseDatabase(Schema schema, Shard shard) {}
 
+  /** Returns whether {@link #releaseDatabase} fails, and changes nothing, while a store is open. */
+  default boolean detectsOpenStores() {
+    return false;
+  }
+
   /** Returns, by fragment index, the unmapped columns without which no row can be inserted. */
   default Map<Integer, List<String>> listRequiredColumns(Schema schema, Shard shard) {
     return Map.of();

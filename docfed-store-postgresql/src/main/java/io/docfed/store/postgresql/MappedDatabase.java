@@ -49,7 +49,14 @@ public final class MappedDatabase {
       }
     }
     settings = PostgresSettings.read(schema, new Shard(0, readOnly, 0));
-    var _ = FragmentMapping.readAll(schema, readOnly, false);
+    for (FragmentMapping mapping : settings.mappings()) {
+      if (!mapping.join().isEmpty() && source.hasPreparedWrites()) {
+        throw StoreOptions.of(source)
+            .createError(
+                "mapping.%s.join".formatted(mapping.getFragment().name()),
+                "excludes amendments: true, because an amendment locks and writes a document's items by a column that holds the identity");
+      }
+    }
   }
 
   public Source getSource() {

@@ -102,6 +102,11 @@ public final class PostgresStoreProvider implements StoreProvider {
   }
 
   @Override
+  public boolean detectsOpenStores() {
+    return true;
+  }
+
+  @Override
   public Map<Integer, List<String>> listRequiredColumns(Schema schema, Shard shard) {
     PostgresSettings settings = PostgresSettings.read(schema, shard);
     return Database.callDirectly(

@@ -1,5 +1,16 @@
 package io.docfed.store.postgresql.capture;
 
+import io.docfed.model.change.RowKey;
+import io.docfed.store.postgresql.capture.StreamEntry.ItemChange;
+import io.docfed.store.postgresql.table.HeaderJoin;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.source.capture.ChangeEvent;
+import io.docfed.source.capture.CapturedRow;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.function.BiConsumer;
+import java.util.Set;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.docfed.model.id.IdList;
@@ -42,13 +53,21 @@ final class CapturedTable {
     mapper =
         new RowMapper<>(
             table.getMapping(),
-            field -> new ColumnDecoder(field, getColumn(field.getName()))::toExternalValue,
+            field -> new ColumnDecoder(field, findSourceColumn(table, field))::toExternalValue,
             text -> text);
+  }
+
+  /** The identity of a joined collection is a column of its header. */
+  private static CatalogColumn findSourceColumn(MappedTable table, FieldMapping field) {
+    HeaderJoin join = table.getJoin();
+    return join != null && field.equals(table.getMapping().identity())
+        ? findSourceColumn(join.getHeader(), join.getHeader().getMapping().identity())
+        : requireNonNull(table.getCatalog().columns().get(field.getName()));
   }
 
   static CapturedTable bind(Connection connection, MappedTable table) throws SQLException {
     Sql relation = Sql.bind(table.getSqlName(), "regclass");
-    List<String> keyNames = listNames(table.listKeyColumns());
+    List<String> keyNames = table.listKeyNames();
     List<List<String>> indexes =
         Sql.of(
                 INDEX_QUERY,
@@ -70,8 +89,8 @@ final class CapturedTable {
         .getFirst();
   }
 
-  private static List<String> listNames(List<MappedColumn> columns) {
-    return columns.stream().map(column -> column.getMapping().getName()).toList();
+  @Nullable HeaderJoin getJoin() {
+    return table.getJoin();
   }
 
   long getTableId() {
@@ -91,11 +110,15 @@ final class CapturedTable {
   }
 
   List<String> listKeyNames() {
-    return listNames(table.listKeyColumns());
+    return table.listKeyNames();
   }
 
+  /** A joined collection has its reference in place of the identity. */
   List<String> listColumnNames() {
-    return listNames(table.listColumns());
+    return Stream.concat(
+            Stream.of(listKeyNames().getFirst()),
+            table.listColumns().stream().skip(1).map(column -> column.getMapping().getName()))
+        .toList();
   }
 
   /** Returns the columns of the unique index that a scan follows. They are all key columns. */
@@ -107,12 +130,51 @@ final class CapturedTable {
     return requireNonNull(table.getCatalog().columns().get(name));
   }
 
-  /** Returns the query for all rows, with the alias {@code t}. */
+  /**
+   * Returns the query for all rows, with the alias {@code t}. A joined collection has the identity
+   * as a further column. A join clause would read the headers from their first for each range.
+   */
   Sql selectRows() {
+    HeaderJoin join = table.getJoin();
     return Sql.of(
-        "SELECT {} FROM {} t",
+        "SELECT {}{} FROM {} t",
         listColumnNames().stream().map(Sql::quoteName).collect(Collectors.joining(", ")),
+        join == null
+            ? ""
+            : Sql.of(
+                ", (SELECT h.{} FROM {} h WHERE {})",
+                join.getHeader().getIdentity().getSqlName(),
+                join.getHeader().getSqlName(),
+                join.matchHeader("t", "h")),
         qualifiedName);
+  }
+
+  int countSelectedColumns() {
+    return table.listColumns().size() + (table.getJoin() == null ? 0 : 1);
+  }
+
+  /** Passes a row of {@link #selectRows} to the consumer, unless its join finds no header. */
+  void deliverSelectedRow(@Nullable String[] texts, BiConsumer<RowKey, CapturedRow> consumer) {
+    if (table.getJoin() == null) {
+      mapper.deliverRow(texts, consumer);
+    } else if (texts[texts.length - 1] != null) {
+      @Nullable String[] row = Arrays.copyOf(texts, texts.length - 1);
+      row[0] = texts[row.length];
+      mapper.deliverRow(row, consumer);
+    }
+  }
+
+  /** Returns the events of one row's change. */
+  List<ChangeEvent> convertChange(
+      ItemChange.Kind kind, @Nullable String[] texts, Set<Integer> omittedIndexes) {
+    RowKey key = mapper.decodeKey(texts);
+    if (kind == ItemChange.Kind.DELETE) {
+      return List.of(new ChangeEvent.Delete(key));
+    }
+    ChangeEvent upsert = new ChangeEvent.Upsert(key, mapper.decodeRow(key, texts, omittedIndexes));
+    return kind == ItemChange.Kind.KEY_UPDATE
+        ? List.of(new ChangeEvent.Delete(key), upsert)
+        : List.of(upsert);
   }
 
   /** Returns the relation {@code t(id)} of the table and its partitions. */
@@ -120,8 +182,13 @@ final class CapturedTable {
     return table.getCatalog().selectDescendants();
   }
 
-  Sql matchIds(IdList ids) {
-    return table.matchIds("t", ids);
+  /** Returns the query for the rows of some documents, which {@link #getMapper} converts. */
+  Sql selectDocuments(IdList ids) {
+    return Sql.of(
+        "SELECT {} FROM {} t WHERE {}",
+        table.listColumns().stream().map(MappedColumn::getSqlName).collect(Collectors.joining(", ")),
+        table.getJoin() == null ? qualifiedName : table.getUnfilteredRelation(),
+        table.matchIds("t", ids));
   }
 
   RowMapper<String> getMapper() {

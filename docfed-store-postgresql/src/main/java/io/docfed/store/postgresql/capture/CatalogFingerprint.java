@@ -1,5 +1,7 @@
 package io.docfed.store.postgresql.capture;
 
+import io.docfed.source.mapping.FieldMapping;
+import com.google.common.collect.Streams;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -72,8 +74,13 @@ final class CatalogFingerprint {
           Sql.of(
               TABLE_EXPRESSION,
               Sql.quoteLiteral(CatalogTable.quoteTableName(mapping.name())),
-              RowMapper.listColumns(mapping).stream()
-                  .map(field -> Sql.quoteLiteral(field.getName()))
+              Streams.concat(
+                      RowMapper.listColumns(mapping).stream().map(FieldMapping::getName),
+                      mapping.join().keySet().stream(),
+                      database.getMappings().stream()
+                          .filter(_ -> mapping.getFragment().isHeader())
+                          .flatMap(items -> items.join().values().stream()))
+                  .map(Sql::quoteLiteral)
                   .collect(Collectors.joining(", ", "ARRAY[", "]::name[]"))));
     }
     query = Sql.of("SELECT concat_ws(';', {})", Sql.join(", ", parts));

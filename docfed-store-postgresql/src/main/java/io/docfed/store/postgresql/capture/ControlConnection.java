@@ -1,5 +1,9 @@
 package io.docfed.store.postgresql.capture;
 
+import io.docfed.store.postgresql.table.Sql;
+import java.util.function.Consumer;
+import java.sql.ResultSet;
+import java.sql.PreparedStatement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -14,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class ControlConnection implements AutoCloseable {
 
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final int FETCH_ROW_COUNT = 64;
 
   /** Work in autocommit mode. */
   interface Work<T> {
@@ -49,6 +55,33 @@ final class ControlConnection implements AutoCloseable {
       return work.run(requireNonNull(connection));
     } catch (SQLException e) {
       throw database.translateError(e);
+    }
+  }
+
+  /** Passes the column texts of each row of the query to the consumer. */
+  void readTexts(Sql query, Consumer<@Nullable String[]> consumer) {
+    call(
+        session -> {
+          // The driver fetches a result in parts only within a transaction.
+          session.setAutoCommit(false);
+          try (PreparedStatement statement = query.prepare(session)) {
+            statement.setFetchSize(FETCH_ROW_COUNT);
+            deliverRows(statement.executeQuery(), consumer);
+          }
+          session.setAutoCommit(true);
+          return true;
+        });
+  }
+
+  private static void deliverRows(ResultSet rows, Consumer<@Nullable String[]> consumer)
+      throws SQLException {
+    int columnCount = rows.getMetaData().getColumnCount();
+    while (rows.next()) {
+      @Nullable String[] texts = new String[columnCount];
+      for (int index = 0; index < columnCount; index++) {
+        texts[index] = rows.getString(index + 1);
+      }
+      consumer.accept(texts);
     }
   }
 

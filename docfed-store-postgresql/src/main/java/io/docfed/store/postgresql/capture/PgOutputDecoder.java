@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql.capture;
 
+import io.docfed.store.postgresql.capture.StreamEntry.ItemChange.Kind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -29,15 +30,21 @@ final class PgOutputDecoder {
   private static final int KEY_COLUMN_FLAG = 1;
 
   /** A fragment's table, and the index of each mapped column among the columns of a message. */
-  private record Binding(CapturedTable table, int[] tupleIndexes) {}
+  private record Binding(CapturedTable table, int[] tupleIndexes, @Nullable JoinedTable join) {
+    /** Returns whether the columns are those of {@link JoinedTable#listLinkNames}. */
+    boolean isLink() {
+      return join != null && table.equals(join.header());
+    }
+  }
 
   /** The columns of a row. An unchanged TOAST value is not sent. */
   private record Tuple(@Nullable String[] texts, boolean[] isOmitted) {}
 
   private final List<CapturedTable> tables;
+  private final List<JoinedTable> joinedTables;
   private final Set<Long> knownTableIds;
   private final Map<Integer, List<Binding>> bindingsByTableId = new HashMap<>();
-  private final Consumer<ChangeEvent> consumer;
+  private final Consumer<StreamEntry> consumer;
   private final IntConsumer xidConsumer;
   private WalPosition position;
 
@@ -48,8 +55,9 @@ final class PgOutputDecoder {
 
   /** The xidConsumer receives the id of each transaction before its events. */
   PgOutputDecoder(
-      PostgresChangeStream.Start start, Consumer<ChangeEvent> consumer, IntConsumer xidConsumer) {
+      PostgresChangeStream.Start start, List<JoinedTable> joinedTables, Consumer<StreamEntry> consumer, IntConsumer xidConsumer) {
     tables = start.tables();
+    this.joinedTables = joinedTables;
     knownTableIds = start.tableIds();
     this.consumer = consumer;
     this.xidConsumer = xidConsumer;
@@ -63,7 +71,9 @@ final class PgOutputDecoder {
       case 'B' -> decodeBegin(message);
       case 'C' -> emitEvent(new ChangeEvent.Commit(position.encode()));
       case 'R' -> decodeRelation(message);
-      case 'I', 'U', 'D' -> decodeRowChange(message);
+      case 'I' -> decodeRowChange(Kind.INSERT, message);
+      case 'U' -> decodeRowChange(Kind.UPDATE, message);
+      case 'D' -> decodeRowChange(Kind.DELETE, message);
       case 'T' -> decodeTruncate(message);
       case 'M' -> decodeLogicalMessage(message);
       case 'O', 'Y' -> {}
@@ -72,8 +82,12 @@ final class PgOutputDecoder {
   }
 
   private void emitEvent(ChangeEvent event) {
+    emitEntry(new StreamEntry.Event(event));
+  }
+
+  private void emitEntry(StreamEntry entry) {
     if (!isRepetition) {
-      consumer.accept(event);
+      consumer.accept(entry);
     }
   }
 
@@ -119,16 +133,29 @@ final class PgOutputDecoder {
           throw new ContinuityException(
               "a mapped column or the replica identity of " + tableName + " has changed");
         }
-        bindings.add(
-            new Binding(
-                table, table.listColumnNames().stream().mapToInt(names::indexOf).toArray()));
+        JoinedTable ownJoin = null;
+        for (JoinedTable join : joinedTables) {
+          if (join.items().equals(table)) {
+            ownJoin = join;
+          } else if (join.header().equals(table)) {
+            if (!identityNames.containsAll(join.listLinkNames())) {
+              throw new ContinuityException("the replica identity of " + tableName + " has changed");
+            }
+            bindings.add(new Binding(table, findIndexes(names, join.listLinkNames()), join));
+          }
+        }
+        bindings.add(new Binding(table, findIndexes(names, table.listColumnNames()), ownJoin));
       }
     }
     bindingsByTableId.put(tableId, bindings);
   }
 
+  private static int[] findIndexes(List<String> names, List<String> selectedNames) {
+    return selectedNames.stream().mapToInt(names::indexOf).toArray();
+  }
+
   /** An update has an old tuple only if its replica identity is FULL or has changed. */
-  private void decodeRowChange(ByteBuffer message) {
+  private void decodeRowChange(Kind kind, ByteBuffer message) {
     List<Binding> bindings = bindingsByTableId.getOrDefault(message.getInt(), List.of());
     Tuple oldTuple = null;
     Tuple newTuple = null;
@@ -140,46 +167,72 @@ final class PgOutputDecoder {
       }
     }
     for (Binding binding : bindings) {
-      RowKey oldKey = oldTuple == null ? null : decodeKey(binding, selectTexts(binding, oldTuple));
-      if (newTuple == null) {
-        emitEvent(new ChangeEvent.Delete(requireNonNull(oldKey)));
-      } else {
-        emitUpsert(binding, oldKey, oldTuple, newTuple);
+      @Nullable String @Nullable [] before = oldTuple == null ? null : selectTexts(binding, oldTuple);
+      Set<Integer> omittedIndexes = new HashSet<>(0);
+      @Nullable String @Nullable [] after =
+          newTuple == null ? null : selectNewTexts(binding, before, newTuple, omittedIndexes);
+      boolean changesKey =
+          before != null && (after == null || !listKeys(binding, before).equals(listKeys(binding, after)));
+      if (binding.isLink()) {
+        if (changesKey || kind == Kind.INSERT) {
+          emitEntry(
+              new StreamEntry.LinkChange(
+                  requireNonNull(binding.join()), toLink(binding, before), toLink(binding, after)));
+        }
+        continue;
+      }
+      if (changesKey) {
+        emitChange(binding, Kind.DELETE, requireNonNull(before), Set.of());
+      }
+      if (after != null) {
+        emitChange(binding, changesKey ? Kind.KEY_UPDATE : kind, after, omittedIndexes);
       }
     }
   }
 
-  private void emitUpsert(
-      Binding binding, @Nullable RowKey oldKey, @Nullable Tuple oldTuple, Tuple newTuple) {
+  private void emitChange(
+      Binding binding, Kind kind, @Nullable String[] texts, Set<Integer> omittedIndexes) {
+    var _ = listKeys(binding, texts);
+    if (binding.join() == null) {
+      binding.table().convertChange(kind, texts, omittedIndexes).forEach(this::emitEvent);
+    } else {
+      emitEntry(new StreamEntry.ItemChange(binding.join(), kind, texts, omittedIndexes));
+    }
+  }
+
+  /** Adds the indexes of the columns that neither tuple has to omittedIndexes. */
+  private static @Nullable String[] selectNewTexts(
+      Binding binding, @Nullable String @Nullable [] before, Tuple newTuple, Set<Integer> omittedIndexes) {
     @Nullable String[] texts = selectTexts(binding, newTuple);
-    Set<Integer> omittedIndexes = new HashSet<>(0);
     for (int index = 0; index < texts.length; index++) {
-      int tupleIndex = binding.tupleIndexes()[index];
-      if (newTuple.isOmitted()[tupleIndex]) {
+      if (newTuple.isOmitted()[binding.tupleIndexes()[index]]) {
         // A TOAST value is never NULL, so NULL means that the old tuple lacks the column too.
-        texts[index] = oldTuple == null ? null : oldTuple.texts()[tupleIndex];
+        texts[index] = before == null ? null : before[index];
         if (texts[index] == null) {
           omittedIndexes.add(index);
         }
       }
     }
-    RowKey key = decodeKey(binding, texts);
-    if (oldKey != null && !oldKey.equals(key)) {
-      emitEvent(new ChangeEvent.Delete(oldKey));
-      emitEvent(new ChangeEvent.Delete(key));
-    }
-    emitEvent(
-        new ChangeEvent.Upsert(
-            key, binding.table().getMapper().decodeRow(key, texts, omittedIndexes)));
+    return texts;
   }
 
-  private static RowKey decodeKey(Binding binding, @Nullable String[] texts) {
-    CapturedTable table = binding.table();
-    if (texts[0] == null || texts[table.getKeyCount() - 1] == null) {
-      throw new ContinuityException(
-          "a change of " + table.getQualifiedName() + " lacks a key column");
+  private static StreamEntry.@Nullable Link toLink(Binding binding, @Nullable String @Nullable [] texts) {
+    if (texts == null) {
+      return null;
     }
-    return table.getMapper().decodeKey(texts);
+    List<String> keys = listKeys(binding, texts);
+    return new StreamEntry.Link(keys.getFirst(), keys.getLast());
+  }
+
+  /** Returns the first and the last key column, or throws if the change lacks one. */
+  private static List<String> listKeys(Binding binding, @Nullable String[] texts) {
+    String first = texts[0];
+    String last = texts[binding.isLink() ? 1 : binding.table().getKeyCount() - 1];
+    if (first == null || last == null) {
+      throw new ContinuityException(
+          "a change of " + binding.table().getQualifiedName() + " lacks a key column");
+    }
+    return List.of(first, last);
   }
 
   private static @Nullable String[] selectTexts(Binding binding, Tuple tuple) {

@@ -1,5 +1,7 @@
 package io.docfed.store.postgresql.capture;
 
+import io.docfed.store.postgresql.table.HeaderJoin;
+import com.google.common.collect.Comparators;
 import com.google.common.base.Splitter;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.RowKey;
@@ -31,7 +33,9 @@ final class PostgresChangeStream implements ChangeStream {
   private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(2);
   private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_PENDING_XID_COUNT = 100_000;
-  private static final int FETCH_ROW_COUNT = 64;
+
+  /** Each round of a {@link JoinResolver} commits a barrier in the owner's database. */
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);
 
   /**
    * The bound tables, and the position after which the stream delivers.
@@ -50,6 +54,9 @@ final class PostgresChangeStream implements ChangeStream {
   private final TableScan<ControlConnection> scan;
   private final PgOutputDecoder decoder;
   private final Deque<ChangeEvent> events = new ArrayDeque<>();
+  private final JoinResolver resolver =
+      new JoinResolver(events::add, this::emitBarrier, Runtime.getRuntime().maxMemory() / 8);
+  private long nextRoundNanos = System.nanoTime();
 
   /** Delivered transactions that may still be invisible, as while they await a standby. */
   private final List<Integer> pendingXids = new ArrayList<>();
@@ -70,7 +77,19 @@ final class PostgresChangeStream implements ChangeStream {
     this.clusterId = clusterId;
     this.start = start;
     scan = ScannedTable.createScan(control, this::openScanConnection, start.tables());
-    decoder = new PgOutputDecoder(start, events::add, pendingXids::add);
+    List<JoinedTable> joinedTables = new ArrayList<>();
+    for (CapturedTable table : start.tables()) {
+      HeaderJoin join = table.getJoin();
+      if (join != null) {
+        joinedTables.add(new JoinedTable(table, start.tables().getFirst(), join, control));
+      }
+    }
+    decoder =
+        new PgOutputDecoder(
+            start,
+            joinedTables,
+            joinedTables.isEmpty() ? entry -> events.add(((StreamEntry.Event) entry).event()) : resolver::addEntry,
+            pendingXids::add);
   }
 
   /** Waits until every transaction from before the slot's creation is visible or aborted. */
@@ -96,7 +115,13 @@ final class PostgresChangeStream implements ChangeStream {
       if (pendingXids.size() > MAX_PENDING_XID_COUNT) {
         awaitVisibility();
       }
-      ByteBuffer message = reader.pollMessage(timeout);
+      if (resolver.canStartRound() && System.nanoTime() - nextRoundNanos >= 0) {
+        awaitVisibility();
+        resolver.startRound();
+        nextRoundNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
+      }
+      ByteBuffer message =
+          reader.pollMessage(resolver.canStartRound() ? Comparators.min(timeout, ROUND_INTERVAL) : timeout);
       if (message == null) {
         return null;
       }
@@ -208,31 +233,7 @@ final class PostgresChangeStream implements ChangeStream {
             .filter(candidate -> candidate.getFragmentIndex() == fragmentIndex)
             .findFirst()
             .orElseThrow();
-    Sql query = Sql.of("{} WHERE {}", table.selectRows(), table.matchIds(ids));
-    control.call(
-        connection -> {
-          // The driver fetches a result in parts only within a transaction.
-          connection.setAutoCommit(false);
-          try (PreparedStatement statement = query.prepare(connection)) {
-            statement.setFetchSize(FETCH_ROW_COUNT);
-            deliverRows(table, statement.executeQuery(), consumer);
-          }
-          connection.setAutoCommit(true);
-          return true;
-        });
-  }
-
-  private static void deliverRows(
-      CapturedTable table, ResultSet rows, BiConsumer<RowKey, CapturedRow> consumer)
-      throws SQLException {
-    int columnCount = rows.getMetaData().getColumnCount();
-    while (rows.next()) {
-      @Nullable String[] texts = new String[columnCount];
-      for (int index = 0; index < columnCount; index++) {
-        texts[index] = rows.getString(index + 1);
-      }
-      table.getMapper().deliverRow(texts, consumer);
-    }
+    control.readTexts(table.selectDocuments(ids), texts -> table.getMapper().deliverRow(texts, consumer));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql.capture;
 
+import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.table.MappedTable;
@@ -116,7 +117,9 @@ final class Prerequisites {
     List<CapturedTable> tables = new ArrayList<>();
     for (MappedTable mapped : database.bindTables(connection)) {
       tables.add(CapturedTable.bind(connection, mapped));
-      problems.addAll(listTableProblems(mapped, tables.getLast()));
+      problems.addAll(
+          listTableProblems(mapped, mapped.listKeyNames(), tables.getLast().listColumnNames()));
+      problems.addAll(listJoinProblems(mapped));
       if (checksWrites) {
         problems.addAll(
             Sql.of(WRITE_QUERY, Sql.bind(mapped.getSqlName(), "regclass"))
@@ -142,13 +145,28 @@ final class Prerequisites {
     return Sql.of(SERVER_QUERY, hasSlot, hasSlot, MAY_BE_SYNCHRONOUS).queryStrings(connection);
   }
 
-  private List<String> listTableProblems(MappedTable mapped, CapturedTable table)
+  /** The header's surrogate key has the requirements of its identity. */
+  private List<String> listJoinProblems(MappedTable mapped) throws SQLException {
+    HeaderJoin join = mapped.getJoin();
+    if (join == null) {
+      return List.of();
+    }
+    if (!JoinedTable.supportsJoin(join)) {
+      return List.of(
+          "the join of %s must have one column, with the same type in both tables: an integer, numeric(N), uuid or text with a deterministic collation"
+              .formatted(mapped.getSqlName()));
+    }
+    List<String> names = List.copyOf(mapped.getMapping().join().values());
+    return listTableProblems(join.getHeader(), names, names);
+  }
+
+  private List<String> listTableProblems(MappedTable mapped, List<String> keyNames, List<String> columnNames)
       throws SQLException {
     return Sql.of(
             TABLE_QUERY,
             Sql.bind(mapped.getSqlName(), "regclass"),
-            Sql.bindArray(table.listKeyNames(), "text"),
-            Sql.bindArray(table.listColumnNames(), "text"),
+            Sql.bindArray(keyNames, "text"),
+            Sql.bindArray(columnNames, "text"),
             connection.getMetaData().getDatabaseMajorVersion(),
             mapped.getCatalog().selectDescendants())
         .queryStrings(connection);

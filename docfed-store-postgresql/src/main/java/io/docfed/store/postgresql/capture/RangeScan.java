@@ -64,11 +64,11 @@ final class RangeScan {
   private int copyRows(Connection connection, BiConsumer<RowKey, CapturedRow> consumer)
       throws SQLException {
     CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(formatCopy());
-    int columnCount = table.listColumnNames().size();
+    int columnCount = table.countSelectedColumns();
     int rowCount = 0;
     for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
       @Nullable String[] texts = parseLine(line, columnCount);
-      table.getMapper().deliverRow(texts, consumer);
+      table.deliverSelectedRow(texts, consumer);
       lastRow = texts;
       rowCount++;
     }
