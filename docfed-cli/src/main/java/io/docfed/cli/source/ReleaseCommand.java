@@ -1,5 +1,11 @@
 package io.docfed.cli.source;
 
+import io.docfed.source.store.StoreProvider;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.Suggestions;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import io.docfed.cli.io.CommandException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
@@ -15,7 +21,7 @@ import picocli.CommandLine.Parameters;
 /** {@code docfed source release}. */
 @Command(
     name = "release",
-    description = "Remove all that docfed has added to a live source's database.")
+    description = "Return the database of a live source, or of a managed PostgreSQL source, to its owner. Keeps its tables and rows.")
 public final class ReleaseCommand implements Callable<Integer> {
   @Option(
       names = "--config",
@@ -24,19 +30,40 @@ public final class ReleaseCommand implements Callable<Integer> {
       description = "The federation file.")
   private Path file = Path.of("");
 
-  @Parameters(paramLabel = "SOURCE", description = "A live source whose nodes are stopped.")
+  @Parameters(paramLabel = "SOURCE", description = "A source whose nodes are stopped.")
   private String sourceName = "";
 
   @Override
   public Integer call() throws IOException {
     Federation federation = FederationLoader.load(file);
-    Source source = ReconcileCommand.getLiveSource(federation, sourceName, file);
+    Source source = federation.findSource(sourceName);
+    if (source == null) {
+      List<String> names = Lists.transform(federation.getSources(), Source::name);
+      throw new CommandException(
+          "%s has no source %s%s".formatted(file, sourceName, Suggestions.suggestName(sourceName, names)));
+    }
     List<String> steps =
-        CaptureProvider.forSource(federation.getSchema(), source).releaseResources();
+        source.isLive()
+            ? CaptureProvider.forSource(federation.getSchema(), source).releaseResources()
+            : releaseManagedDatabases(federation, source);
     steps.forEach(step -> System.out.println(source + ": " + step));
     if (steps.isEmpty()) {
       System.out.println(source + ": its database has nothing of this source");
     }
     return 0;
+  }
+
+  private static List<String> releaseManagedDatabases(Federation federation, Source source) {
+    StoreProvider provider = StoreProvider.forSource(source);
+    if (source.readOnly() || !provider.detectsOpenStores()) {
+      throw new CommandException(
+          "source %s is neither live nor a managed PostgreSQL source".formatted(source));
+    }
+    List<String> steps = new ArrayList<>();
+    for (Shard shard : federation.getShards(source)) {
+      provider.releaseDatabase(federation.getSchema(), shard);
+      steps.add("the database of " + shard.getName() + " has no guards or side tables any more");
+    }
+    return steps;
   }
 }

@@ -55,10 +55,11 @@ final class SideTableReset {
     try (WriterSession writer = WriterSession.open(settings)) {
       writer.commit(
           connection -> {
-            if (SideTables.checkState(connection, settings)) {
+            if (SideTables.hasEmptyState(connection, settings) || SideTables.checkState(connection, settings)) {
               // A lock request that waits would block the owner's sessions behind it.
               Sql.of("SET LOCAL lock_timeout = '3s'; SET LOCAL synchronous_commit = on")
                   .execute(connection);
+              new StagedLoads(settings).dropAll(connection);
               Sql.of(RELEASE_STATEMENTS.replace("@", settings.sideSchema())).execute(connection);
             }
             return true;

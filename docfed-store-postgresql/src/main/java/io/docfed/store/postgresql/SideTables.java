@@ -71,11 +71,21 @@ final class SideTables {
 
   private SideTables() {}
 
+  private static boolean hasStateTable(Connection connection, PostgresSettings settings) throws SQLException {
+    return Sql.of("SELECT WHERE to_regclass({}) IS NOT NULL", Sql.bind(settings.getSideTable(STATE), "text"))
+        .queryExists(connection);
+  }
+
+  /** Returns whether the side tables exist without rows, as after a restore of the schema alone. */
+  static boolean hasEmptyState(Connection connection, PostgresSettings settings) throws SQLException {
+    return hasStateTable(connection, settings)
+        && !Sql.of("SELECT FROM {}", settings.getSideTable(STATE)).queryExists(connection);
+  }
+
   /** Returns whether the side tables exist. Throws SOURCE_ERROR if they are not this shard's. */
   static boolean checkState(Connection connection, PostgresSettings settings) throws SQLException {
     String state = settings.getSideTable(STATE);
-    if (!Sql.of("SELECT WHERE to_regclass({}) IS NOT NULL", Sql.bind(state, "text"))
-        .queryExists(connection)) {
+    if (!hasStateTable(connection, settings)) {
       return false;
     }
     List<String> owners =

@@ -279,6 +279,10 @@ final class StagedLoads {
     dropLoads(connection, Sql.of("NOT is_finished"));
   }
 
+  void dropAll(Connection connection) throws SQLException {
+    dropLoads(connection, Sql.TRUE);
+  }
+
   private void dropLoads(Connection connection, Sql condition) throws SQLException {
     Sql.of("DELETE FROM {} WHERE {}", loadTable, condition).execute(connection);
     dropUnusedTables(connection);
