@@ -24,6 +24,6 @@ A wrong choice gives a working file of another document, never a wrong answer.
 
 Leaving `time_zone` out was safe, but the draft then failed. It now has the database's default, which is what `now()` writes into a `timestamp` column unless a session sets another, and a comment that asks to check it.
 
-## Not built
+## Surrogate keys
 
-Items that refer to the header by a surrogate key, while the identity is another column, cannot be mapped. The draft avoids the case by taking the primary key as the identity. For a read-only source, the item table's relation would become a join with the header. A managed or live source also needs the header's key in each write, checksum and captured change.
+The draft takes the primary key as the identity, which works in every mode. `--identity` chooses another column, and tables that lack it get a [join](surrogate-keys.md).

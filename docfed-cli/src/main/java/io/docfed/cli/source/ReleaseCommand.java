@@ -1,17 +1,17 @@
 package io.docfed.cli.source;
 
-import io.docfed.source.store.StoreProvider;
-import io.docfed.model.catalog.Shard;
-import io.docfed.model.Suggestions;
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
 import io.docfed.cli.io.CommandException;
+import io.docfed.model.Suggestions;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.source.capture.CaptureProvider;
+import io.docfed.source.store.StoreProvider;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -21,7 +21,8 @@ import picocli.CommandLine.Parameters;
 /** {@code docfed source release}. */
 @Command(
     name = "release",
-    description = "Return the database of a live source, or of a managed PostgreSQL source, to its owner. Keeps its tables and rows.")
+    description =
+        "Return the database of a live source, or of a managed PostgreSQL source, to its owner. Keeps its tables and rows.")
 public final class ReleaseCommand implements Callable<Integer> {
   @Option(
       names = "--config",
@@ -40,7 +41,8 @@ public final class ReleaseCommand implements Callable<Integer> {
     if (source == null) {
       List<String> names = Lists.transform(federation.getSources(), Source::name);
       throw new CommandException(
-          "%s has no source %s%s".formatted(file, sourceName, Suggestions.suggestName(sourceName, names)));
+          "%s has no source %s%s"
+              .formatted(file, sourceName, Suggestions.suggestName(sourceName, names)));
     }
     List<String> steps =
         source.isLive()

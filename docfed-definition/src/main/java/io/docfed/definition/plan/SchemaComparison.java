@@ -140,7 +140,7 @@ record SchemaComparison(Schema before, Schema after, Predicate<Field> isStored, 
           next,
           ("its type cannot change from %s to %s. A field can become nullable, an INTEGER a BIGINT,"
                   + " and a DECIMAL can get a larger precision at the same scale. A number that only read-only sources have ever held can get any numeric type."
- + " If databases hold all its values, drop the field, and then add it again as a nullable one")
+                  + " If databases hold all its values, drop the field, and then add it again as a nullable one")
               .formatted(formatType(old), formatType(next)));
     }
     // Rows are encoded between nodes according to their fields' nullability.

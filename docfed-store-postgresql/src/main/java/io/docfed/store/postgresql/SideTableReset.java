@@ -55,7 +55,8 @@ final class SideTableReset {
     try (WriterSession writer = WriterSession.open(settings)) {
       writer.commit(
           connection -> {
-            if (SideTables.hasEmptyState(connection, settings) || SideTables.checkState(connection, settings)) {
+            if (SideTables.hasEmptyState(connection, settings)
+                || SideTables.checkState(connection, settings)) {
               // A lock request that waits would block the owner's sessions behind it.
               Sql.of("SET LOCAL lock_timeout = '3s'; SET LOCAL synchronous_commit = on")
                   .execute(connection);

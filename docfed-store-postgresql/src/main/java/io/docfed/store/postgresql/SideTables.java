@@ -71,13 +71,17 @@ final class SideTables {
 
   private SideTables() {}
 
-  private static boolean hasStateTable(Connection connection, PostgresSettings settings) throws SQLException {
-    return Sql.of("SELECT WHERE to_regclass({}) IS NOT NULL", Sql.bind(settings.getSideTable(STATE), "text"))
+  private static boolean hasStateTable(Connection connection, PostgresSettings settings)
+      throws SQLException {
+    return Sql.of(
+            "SELECT WHERE to_regclass({}) IS NOT NULL",
+            Sql.bind(settings.getSideTable(STATE), "text"))
         .queryExists(connection);
   }
 
   /** Returns whether the side tables exist without rows, as after a restore of the schema alone. */
-  static boolean hasEmptyState(Connection connection, PostgresSettings settings) throws SQLException {
+  static boolean hasEmptyState(Connection connection, PostgresSettings settings)
+      throws SQLException {
     return hasStateTable(connection, settings)
         && !Sql.of("SELECT FROM {}", settings.getSideTable(STATE)).queryExists(connection);
   }

@@ -94,7 +94,8 @@ final class WriterSession implements AutoCloseable {
     } catch (SQLException e) {
       if (LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
         throw Database.createUnreachable(
-            settings, "another node manages it; stop that node, or give each replica its own database");
+            settings,
+            "another node manages it; stop that node, or give each replica its own database");
       }
       throw e;
     }

@@ -55,7 +55,8 @@ class LiveJoinTest {
       INSERT INTO seals VALUES (1, 'a'), (2, 'b'), (3, 'c'), (-1, 'orphan')""";
 
   private static final String FULL_IDENTITY = "ALTER TABLE declarations REPLICA IDENTITY FULL";
-  private static final String JOINED_ROWS = "SELECT concat_ws(' ', %s) AS line FROM declarations d JOIN %s";
+  private static final String JOINED_ROWS =
+      "SELECT concat_ws(' ', %s) AS line FROM declarations d JOIN %s";
 
   @AutoClose private final OrderDatabases databases = OrderDatabases.start();
   private final ObjectNode definition = (ObjectNode) new YAMLMapper().readTree(FEDERATION);
@@ -64,22 +65,30 @@ class LiveJoinTest {
     databases.execute("postgres", "CREATE DATABASE port");
     databases.execute("port", TABLES);
     ObjectNode options = definition.withObject("/sources/port/store/options");
-    databases.getServer().getStoreOptions("port").forEach((key, value) -> options.put(key, value.toString()));
+    databases
+        .getServer()
+        .getStoreOptions("port")
+        .forEach((key, value) -> options.put(key, value.toString()));
   }
 
   @Test
   void checkRefusesWhatItCannotFollow() throws Exception {
-    databases.execute("port", "ALTER TABLE declarations REPLICA IDENTITY USING INDEX declarations_mrn_key");
-    assertThatThrownBy(this::checkSource).hasMessageContainingAll("by (id)", "REPLICA IDENTITY FULL");
+    databases.execute(
+        "port", "ALTER TABLE declarations REPLICA IDENTITY USING INDEX declarations_mrn_key");
+    assertThatThrownBy(this::checkSource)
+        .hasMessageContainingAll("by (id)", "REPLICA IDENTITY FULL");
     databases.execute("port", FULL_IDENTITY + "; ALTER TABLE seals ALTER owner TYPE numeric");
-    assertThatThrownBy(this::checkSource).hasMessageContaining("the join of \"seals\" must have one column");
+    assertThatThrownBy(this::checkSource)
+        .hasMessageContaining("the join of \"seals\" must have one column");
     definition.withObject("/sources/port").put("amendments", true);
     assertThatThrownBy(this::checkSource).hasMessageContaining("goods.join: excludes amendments");
   }
 
   private void checkSource() {
     Federation federation = FederationLoader.parse(definition.toString());
-    var _ = CaptureProvider.forSource(federation.getSchema(), federation.getSources().getFirst()).checkPrerequisites(true);
+    var _ =
+        CaptureProvider.forSource(federation.getSchema(), federation.getSources().getFirst())
+            .checkPrerequisites(true);
   }
 
   @Test
@@ -123,9 +132,14 @@ class LiveJoinTest {
         owner.get();
       }
       assertMirrorEqualsDatabase(cluster);
-      assertThat(databases.queryStrings("port", slotQuery)).as("no resynchronization").isEqualTo(slots);
+      assertThat(databases.queryStrings("port", slotQuery))
+          .as("no resynchronization")
+          .isEqualTo(slots);
 
-      for (String statements : List.of("TRUNCATE seals", "ALTER TABLE goods DROP CONSTRAINT goods_owner_fkey; ALTER TABLE declarations ALTER id TYPE bigint USING id + 1")) {
+      for (String statements :
+          List.of(
+              "TRUNCATE seals",
+              "ALTER TABLE goods DROP CONSTRAINT goods_owner_fkey; ALTER TABLE declarations ALTER id TYPE bigint USING id + 1")) {
         databases.execute("port", statements);
         assertMirrorEqualsDatabase(cluster);
       }
@@ -158,10 +172,12 @@ class LiveJoinTest {
 
   private void assertMirrorEqualsDatabase(LiveCluster cluster) throws Exception {
     for (List<String> parts :
-        List.of(List.of("d.mrn, total, n, amount, remark", "goods"), List.of("d.mrn, seal", "seals"))) {
+        List.of(
+            List.of("d.mrn, total, n, amount, remark", "goods"), List.of("d.mrn, seal", "seals"))) {
       String query = JOINED_ROWS.formatted(parts.getFirst(), parts.getLast());
       assertThat(queryLines(cluster, query + " USING (mrn)").stream().sorted().toList())
-          .isEqualTo(databases.queryStrings("port", query + " ON owner = id").stream().sorted().toList());
+          .isEqualTo(
+              databases.queryStrings("port", query + " ON owner = id").stream().sorted().toList());
     }
   }
 

@@ -54,7 +54,9 @@ class OwnerChangeTest {
     try (LocalFederation federation = LocalFederation.start(definition, List.of(), 1)) {
       waitUntilLines(federation, "C1 1.25");
       amendOrder(federation, "{\"set\": {\"total\": 2.5}}");
-      databases.execute("port", "ALTER TABLE orders ALTER carrier DROP NOT NULL, ALTER total TYPE numeric(12,4), ALTER total SET DEFAULT 0");
+      databases.execute(
+          "port",
+          "ALTER TABLE orders ALTER carrier DROP NOT NULL, ALTER total TYPE numeric(12,4), ALTER total SET DEFAULT 0");
       definition.withObject("/fields").put("carrier", "VARCHAR?");
       federation.applyDefinition(definition);
       waitUntilLines(federation, "C1 2.50");
@@ -62,7 +64,8 @@ class OwnerChangeTest {
       waitUntilLines(federation, "2.50");
 
       definition.withObject("/fields").put("total", "DECIMAL(12,4)?");
-      assertThatThrownBy(() -> federation.applyDefinition(definition)).hasMessageContaining("drop the field");
+      assertThatThrownBy(() -> federation.applyDefinition(definition))
+          .hasMessageContaining("drop the field");
       ObjectNode withoutTotal = definition.deepCopy();
       withoutTotal.withObject("/fields").remove("total");
       withoutTotal.withObject("/sources/port").put("view", "SELECT id, carrier FROM orders");
@@ -72,7 +75,8 @@ class OwnerChangeTest {
       amendOrder(federation, "{\"set\": {\"total\": 2.5001}}");
       federation.restartNode("port-s0-r0");
       waitUntilLines(federation, "2.5001");
-      assertThat(databases.queryStrings("port", "SELECT total FROM orders")).containsExactly("2.5001");
+      assertThat(databases.queryStrings("port", "SELECT total FROM orders"))
+          .containsExactly("2.5001");
     }
   }
 
@@ -82,7 +86,10 @@ class OwnerChangeTest {
     try (LocalFederation federation = LocalFederation.start(definition, List.of(), 1)) {
       federation
           .getClient(0)
-          .sendAmendment("orders", 2, Json.parse("{\"create\": {\"id\": 2, \"carrier\": \"C2\", \"total\": 2}}"))
+          .sendAmendment(
+              "orders",
+              2,
+              Json.parse("{\"create\": {\"id\": 2, \"carrier\": \"C2\", \"total\": 2}}"))
           .requireSuccess();
       waitUntilLines(federation, "C1 1.25", "C2 2.00");
       assertThat(releaseSource().standardError()).contains("stop that node");
@@ -92,24 +99,31 @@ class OwnerChangeTest {
     databases.execute("port", insert);
     assertThat(databases.queryStrings("port", "SELECT id || carrier FROM orders ORDER BY id"))
         .containsExactly("1C1", "2C2", "3C3");
-    assertThat(databases.queryStrings("port", "SELECT objid FROM pg_depend WHERE refobjid = to_regnamespace('docfed')"))
+    assertThat(
+            databases.queryStrings(
+                "port", "SELECT objid FROM pg_depend WHERE refobjid = to_regnamespace('docfed')"))
         .isEmpty();
     releaseSource().requireSuccess();
   }
 
   private Commands.Result releaseSource() throws Exception {
-    String file = ClusterFile.writeYaml(databases.getDirectory().resolve("federation.yaml"), definition).toString();
+    String file =
+        ClusterFile.writeYaml(databases.getDirectory().resolve("federation.yaml"), definition)
+            .toString();
     return Commands.runCommand(
         new ProcessBuilder(
             Commands.createJavaCommand(
-                List.of("-XX:TieredStopAtLevel=1"), Main.class, List.of("source", "release", "port", "--config", file))));
+                List.of("-XX:TieredStopAtLevel=1"),
+                Main.class,
+                List.of("source", "release", "port", "--config", file))));
   }
 
   private static void amendOrder(LocalFederation federation, String changes) {
     Polling.waitUntilNoFailure(
         "the amendment commits",
         () -> {
-          ApiResponse response = federation.getClient(0).sendAmendment("orders", 1, Json.parse(changes));
+          ApiResponse response =
+              federation.getClient(0).sendAmendment("orders", 1, Json.parse(changes));
           return response.status() == 200 ? null : response.body().toString();
         });
   }
@@ -121,7 +135,9 @@ class OwnerChangeTest {
           ApiResponse response =
               federation
                   .getClient(0)
-                  .sendQuery(LiveCluster.createCurrentQuery("SELECT concat_ws(' ', carrier, total) AS line FROM orders ORDER BY id"));
+                  .sendQuery(
+                      LiveCluster.createCurrentQuery(
+                          "SELECT concat_ws(' ', carrier, total) AS line FROM orders ORDER BY id"));
           if (response.status() == 503) {
             return response.body().toString();
           }

@@ -1,30 +1,30 @@
 package io.docfed.store.postgresql.capture;
 
-import io.docfed.model.change.RowKey;
-import io.docfed.store.postgresql.capture.StreamEntry.ItemChange;
-import io.docfed.store.postgresql.table.HeaderJoin;
-import io.docfed.source.mapping.FieldMapping;
-import io.docfed.source.capture.ChangeEvent;
-import io.docfed.source.capture.CapturedRow;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.BiConsumer;
-import java.util.Set;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
+import io.docfed.model.change.RowKey;
 import io.docfed.model.id.IdList;
+import io.docfed.source.capture.CapturedRow;
+import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.RowMapper;
+import io.docfed.source.mapping.FieldMapping;
+import io.docfed.store.postgresql.capture.StreamEntry.ItemChange;
 import io.docfed.store.postgresql.table.CatalogColumn;
 import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.ColumnDecoder;
+import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the rows of one fragment's table. A row is an array of column texts in the order of {@link
@@ -186,7 +186,9 @@ final class CapturedTable {
   Sql selectDocuments(IdList ids) {
     return Sql.of(
         "SELECT {} FROM {} t WHERE {}",
-        table.listColumns().stream().map(MappedColumn::getSqlName).collect(Collectors.joining(", ")),
+        table.listColumns().stream()
+            .map(MappedColumn::getSqlName)
+            .collect(Collectors.joining(", ")),
         table.getJoin() == null ? qualifiedName : table.getUnfilteredRelation(),
         table.matchIds("t", ids));
   }

@@ -1,14 +1,14 @@
 package io.docfed.store.postgresql.capture;
 
-import io.docfed.source.mapping.FieldMapping;
-import com.google.common.collect.Streams;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.source.capture.RowMapper;
+import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.table.CatalogTable;

@@ -1,17 +1,17 @@
 package io.docfed.store.postgresql.capture;
 
-import io.docfed.store.postgresql.table.Sql;
-import java.util.function.Consumer;
-import java.sql.ResultSet;
-import java.sql.PreparedStatement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The ordinary connection beside a stream. For one thread. */

@@ -1,9 +1,9 @@
 package io.docfed.store.postgresql.capture;
 
-import io.docfed.model.value.Row;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
+import io.docfed.model.value.Row;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.store.postgresql.capture.StreamEntry.ItemChange;
@@ -124,7 +124,8 @@ final class JoinResolver {
     return ENTRY_OVERHEAD_BYTES
         + switch (entry) {
           case ItemChange change -> new Row(change.texts()).estimateBytes();
-          case StreamEntry.Event(ChangeEvent.Upsert upsert) -> upsert.row().values().estimateBytes();
+          case StreamEntry.Event(ChangeEvent.Upsert upsert) ->
+              upsert.row().values().estimateBytes();
           default -> 0;
         };
   }
@@ -190,7 +191,8 @@ final class JoinResolver {
   private int findPlainTransactionsEnd() {
     int end = roundCount;
     for (int index = roundCount;
-        index < entries.size() && entries.get(index) instanceof StreamEntry.Event(ChangeEvent event);
+        index < entries.size()
+            && entries.get(index) instanceof StreamEntry.Event(ChangeEvent event);
         index++) {
       end = event instanceof ChangeEvent.Commit ? index + 1 : end;
     }
@@ -256,7 +258,8 @@ final class JoinResolver {
         String reference = requireNonNull(change.texts()[0]);
         String key = requireNonNull(change.texts()[1]);
         lookup.stableItems.remove(reference, key);
-        if (change.kind() == ItemChange.Kind.INSERT || change.kind() == ItemChange.Kind.KEY_UPDATE) {
+        if (change.kind() == ItemChange.Kind.INSERT
+            || change.kind() == ItemChange.Kind.KEY_UPDATE) {
           lookup.nextEntryIndexes.remove(reference, key);
         } else if (lookup.linkedReferences.contains(reference)) {
           lookup.nextEntryIndexes.put(reference, key, index);

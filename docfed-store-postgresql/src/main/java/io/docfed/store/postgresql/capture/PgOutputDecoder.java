@@ -1,13 +1,12 @@
 package io.docfed.store.postgresql.capture;
 
-import io.docfed.store.postgresql.capture.StreamEntry.ItemChange.Kind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
-import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.store.postgresql.capture.StreamEntry.ItemChange.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,7 +54,10 @@ final class PgOutputDecoder {
 
   /** The xidConsumer receives the id of each transaction before its events. */
   PgOutputDecoder(
-      PostgresChangeStream.Start start, List<JoinedTable> joinedTables, Consumer<StreamEntry> consumer, IntConsumer xidConsumer) {
+      PostgresChangeStream.Start start,
+      List<JoinedTable> joinedTables,
+      Consumer<StreamEntry> consumer,
+      IntConsumer xidConsumer) {
     tables = start.tables();
     this.joinedTables = joinedTables;
     knownTableIds = start.tableIds();
@@ -139,7 +141,8 @@ final class PgOutputDecoder {
             ownJoin = join;
           } else if (join.header().equals(table)) {
             if (!identityNames.containsAll(join.listLinkNames())) {
-              throw new ContinuityException("the replica identity of " + tableName + " has changed");
+              throw new ContinuityException(
+                  "the replica identity of " + tableName + " has changed");
             }
             bindings.add(new Binding(table, findIndexes(names, join.listLinkNames()), join));
           }
@@ -167,12 +170,14 @@ final class PgOutputDecoder {
       }
     }
     for (Binding binding : bindings) {
-      @Nullable String @Nullable [] before = oldTuple == null ? null : selectTexts(binding, oldTuple);
+      @Nullable String @Nullable [] before =
+          oldTuple == null ? null : selectTexts(binding, oldTuple);
       Set<Integer> omittedIndexes = new HashSet<>(0);
       @Nullable String @Nullable [] after =
           newTuple == null ? null : selectNewTexts(binding, before, newTuple, omittedIndexes);
       boolean changesKey =
-          before != null && (after == null || !listKeys(binding, before).equals(listKeys(binding, after)));
+          before != null
+              && (after == null || !listKeys(binding, before).equals(listKeys(binding, after)));
       if (binding.isLink()) {
         if (changesKey || kind == Kind.INSERT) {
           emitEntry(
@@ -202,7 +207,10 @@ final class PgOutputDecoder {
 
   /** Adds the indexes of the columns that neither tuple has to omittedIndexes. */
   private static @Nullable String[] selectNewTexts(
-      Binding binding, @Nullable String @Nullable [] before, Tuple newTuple, Set<Integer> omittedIndexes) {
+      Binding binding,
+      @Nullable String @Nullable [] before,
+      Tuple newTuple,
+      Set<Integer> omittedIndexes) {
     @Nullable String[] texts = selectTexts(binding, newTuple);
     for (int index = 0; index < texts.length; index++) {
       if (newTuple.isOmitted()[binding.tupleIndexes()[index]]) {
@@ -216,7 +224,8 @@ final class PgOutputDecoder {
     return texts;
   }
 
-  private static StreamEntry.@Nullable Link toLink(Binding binding, @Nullable String @Nullable [] texts) {
+  private static StreamEntry.@Nullable Link toLink(
+      Binding binding, @Nullable String @Nullable [] texts) {
     if (texts == null) {
       return null;
     }

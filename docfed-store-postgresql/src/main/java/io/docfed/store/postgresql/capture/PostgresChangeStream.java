@@ -1,8 +1,7 @@
 package io.docfed.store.postgresql.capture;
 
-import io.docfed.store.postgresql.table.HeaderJoin;
-import com.google.common.collect.Comparators;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.id.IdList;
@@ -11,11 +10,10 @@ import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.TableScan;
+import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.store.postgresql.table.Sql;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -88,7 +86,9 @@ final class PostgresChangeStream implements ChangeStream {
         new PgOutputDecoder(
             start,
             joinedTables,
-            joinedTables.isEmpty() ? entry -> events.add(((StreamEntry.Event) entry).event()) : resolver::addEntry,
+            joinedTables.isEmpty()
+                ? entry -> events.add(((StreamEntry.Event) entry).event())
+                : resolver::addEntry,
             pendingXids::add);
   }
 
@@ -121,7 +121,8 @@ final class PostgresChangeStream implements ChangeStream {
         nextRoundNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
       }
       ByteBuffer message =
-          reader.pollMessage(resolver.canStartRound() ? Comparators.min(timeout, ROUND_INTERVAL) : timeout);
+          reader.pollMessage(
+              resolver.canStartRound() ? Comparators.min(timeout, ROUND_INTERVAL) : timeout);
       if (message == null) {
         return null;
       }
@@ -233,7 +234,8 @@ final class PostgresChangeStream implements ChangeStream {
             .filter(candidate -> candidate.getFragmentIndex() == fragmentIndex)
             .findFirst()
             .orElseThrow();
-    control.readTexts(table.selectDocuments(ids), texts -> table.getMapper().deliverRow(texts, consumer));
+    control.readTexts(
+        table.selectDocuments(ids), texts -> table.getMapper().deliverRow(texts, consumer));
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.docfed.store.postgresql.capture;
 
-import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
@@ -160,8 +160,8 @@ final class Prerequisites {
     return listTableProblems(join.getHeader(), names, names);
   }
 
-  private List<String> listTableProblems(MappedTable mapped, List<String> keyNames, List<String> columnNames)
-      throws SQLException {
+  private List<String> listTableProblems(
+      MappedTable mapped, List<String> keyNames, List<String> columnNames) throws SQLException {
     return Sql.of(
             TABLE_QUERY,
             Sql.bind(mapped.getSqlName(), "regclass"),

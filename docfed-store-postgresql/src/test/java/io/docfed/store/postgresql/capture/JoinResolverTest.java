@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
+import io.docfed.model.change.RowKey;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
-import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ContinuityException;
@@ -113,7 +113,9 @@ class JoinResolverTest {
         kind = Kind.DELETE;
         items.remove(key);
       }
-      log.add(new ItemChange(this, kind, new String[] {key.getFirst(), key.getLast(), value}, Set.of()));
+      log.add(
+          new ItemChange(
+              this, kind, new String[] {key.getFirst(), key.getLast(), value}, Set.of()));
     }
 
     @Override
@@ -161,7 +163,8 @@ class JoinResolverTest {
       switch (event) {
         case ChangeEvent.Upsert upsert -> mirror.put(upsert.key(), upsert.row().values());
         case ChangeEvent.Delete delete -> mirror.remove(delete.key());
-        case ChangeEvent.DeleteItems delete -> mirror.keySet().removeIf(key -> delete.id().equals(key.id()));
+        case ChangeEvent.DeleteItems delete ->
+            mirror.keySet().removeIf(key -> delete.id().equals(key.id()));
         case ChangeEvent.Commit commit -> {
           committedPosition = Ints.fromByteArray(commit.position());
           assertThat(mirror).isEqualTo(expectedRows.get(committedPosition));

@@ -1,0 +1,57 @@
+# Items that refer to their header by a surrogate key
+
+## Problem
+
+A legacy header has a serial primary key, which its child tables hold, and a business key such as the MRN, which other sources share. Only a view in the owner's database could give the items that identity, and only in read-only mode.
+
+## Read-only mode
+
+The collection's relation becomes a join with the header, so every statement and value check works unchanged. A search starts from the header's table and tests its items by the surrogate key, which saves a second lookup of each header. That shortcut was written from the start, so its own gain was not measured.
+
+`benchmarks/surrogate_keys.py` searches 1,000,000 headers with 3,000,000 items over HTTP, for 50 whole documents, with skewed values. It alternates the two clusters and compares all answers. The figures are the medians of three rounds of 60, on 4 cores of an overloaded machine, with PostgreSQL 15.
+
+| filter | plain, ms | joined, ms | ratios |
+|---|---|---|---|
+| header field | 6.3 to 6.9 | 7.1 to 7.6 | 1.10, 1.12, 1.13 |
+| header and item field | 5.6 to 6.1 | 5.7 to 6.2 | 1.01, 1.01, 1.00 |
+| item field, 10 matches | 4.5 to 5.1 | 4.7 to 6.6 | 1.31, 1.05, 1.03 |
+| item field, 300 to 30,000 matches | 6.8 to 7.6 | 10.3 to 12.4 | 1.62, 1.52, 1.42 |
+| the same, with an index on `(field, reference)` | 4.6 to 5.9 | 8.7 to 16.4 | 2.77, 2.23, 1.91 |
+
+The last row misses the target of 2. That index gives a plain table its matches in identity order, so it reads 50. No index of the owner's orders joined items by the header's identity. A live source's mirror has that order.
+
+## Live mode
+
+A change of an item has only the surrogate key. The mirror needs the identity that the header had *at that point of the stream*.
+
+| option | verdict, by reasoning |
+|---|---|
+| Look the header up, and trust the result | Wrong if the key was reused or the identity updated since |
+| Keep a map of all keys | Must be as of the log's position after a restart, so it needs a durable, replicated table of its own |
+| Read each touched document again, and wait for a barrier | Steady writes touch further documents before each barrier, so no batch ever commits |
+| Look up, read ahead to a barrier, and undo | Chosen: `JoinResolver`. It has no durable state |
+
+A round has two states, idle and awaiting its barrier:
+
+1. Hold back whole transactions, and wait until reads see them.
+2. Read the identity of each reference that their items have, and the items of each reference that a header has gained.
+3. Emit a barrier, and hold back all entries up to it.
+4. Pass backwards from the barrier. Undoing a header's change sets or removes the identity of a reference.
+5. Release the round's events.
+
+Invariants:
+
+- Every change that a lookup has seen precedes the barrier, and every change of the round precedes the lookup. A key without a later entry therefore has the looked-up value, and any other has the value from before its next entry. This needs both of a header's keys in its replica identity, and an immediate unique index on each.
+- A header that loses or changes either key deletes all items of its earlier identity. The cascade's deletes follow it in the WAL, find no header and are dropped.
+- A header that gains a key gets the items that exist at that point: orphans, children that were inserted first under a deferred key, or its own after an update of the identity. An item without a later entry has the looked-up values. The values of any other are unknown until that entry, so the commits before it are omitted, and the mirror skips those states. No foreign key is needed.
+- A release ends between transactions. The first draft released every event that needs no lookup; with transactions that begin at the header, the session would never have been able to commit.
+
+What cannot be proven resynchronizes: a `TRUNCATE`, the removal of a header whose identity is invalid, DDL on a join's column, and held entries beyond an eighth of the heap.
+
+`JoinResolverTest` runs 300 seeds with four keys, owner's writes between all reads, lag and restarts, and compares the mirror with the join at every commit. It caught each of four injected defects: no omitted commits, no undo of a new key, no undo of an old key, and trusting a looked-up item that changes later.
+
+Known weakness: an owner who updates identities and then those documents' items without pause can postpone commits, which makes the source stale and not wrong.
+
+## Not built
+
+A managed source, and a live one with `amendments: true`, are refused when their mapping is read. Their writes would have to resolve the key in each statement and insert headers first to get it. A managed source would also need it in its guards, checksums, staged loads and backups, where replicas draw different serial numbers.
