@@ -80,7 +80,7 @@ With 128 slots, a flood kept every node's processors busy, so the searches slowe
 - They arrived at over a third of the queries' rate. So an overload of queries takes no slot from amendments at their usual share.
 - The queries' mean turn was over twice its usual value plus 10 ms.
 
-While the amendments that complete take over half a second, leases do not expire either.
+Leases do not expire while every amendment of the last 2 s took over half a second. The first version required a standing queue for that, which expiring leases prevent, and its test passed without it. A run with the mechanism removed showed that.
 
 1.5 million dossiers, 9 nodes and the driver on 4 shared cores, 300 searches and 3,000 amendments a second, one run each:
 

@@ -17,6 +17,9 @@ final class AmendmentLimit implements SlotLimit {
   private static final long MAX_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MIN_LIMIT = 8;
 
+  /** A large amendment may take minutes, which says nothing about the next. */
+  private static final long MAX_SLOW_TURN_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** An amendment takes about the processor time of this many searches. */
   private static final int QUERIES_PER_AMENDMENT = 3;
 
@@ -40,7 +43,10 @@ final class AmendmentLimit implements SlotLimit {
   /** The queries' mean turn beside few amendments. */
   private long baselineNanos;
 
-  private boolean wereAmendmentsSlow;
+  private long lastQuickNanos;
+
+  /** The end of the last slow turn, plus its length. */
+  private long slowUntilNanos;
 
   AmendmentLimit(
       int maxLimit,
@@ -53,6 +59,8 @@ final class AmendmentLimit implements SlotLimit {
     this.queryTotals = queryTotals;
     limit = maxLimit;
     windowStartNanos = nowNanos;
+    lastQuickNanos = nowNanos;
+    slowUntilNanos = nowNanos;
   }
 
   @Override
@@ -65,10 +73,19 @@ final class AmendmentLimit implements SlotLimit {
     return true;
   }
 
-  /** If those that complete are slow too, the others wait for processors and not for one node. */
+  /** If all that complete are slow, the others wait for processors and not for one node. */
   @Override
   public boolean allowsLeaseExpiry(long nowNanos) {
-    return !wereAmendmentsSlow || nowNanos - windowStartNanos > 2 * MAX_WINDOW_NANOS;
+    return nowNanos - slowUntilNanos >= 0 || nowNanos - lastQuickNanos < 2 * FairLane.LEASE_NANOS;
+  }
+
+  @Override
+  public void recordTurn(long turnNanos, long nowNanos) {
+    if (turnNanos < FairLane.LEASE_NANOS / 2) {
+      lastQuickNanos = nowNanos;
+    } else {
+      slowUntilNanos = nowNanos + Math.min(turnNanos, MAX_SLOW_TURN_NANOS);
+    }
   }
 
   @Override
@@ -109,7 +126,5 @@ final class AmendmentLimit implements SlotLimit {
     } else if (wasAlwaysFull) {
       limit = Math.max(minLimit, limit * 3 / 4);
     }
-    wereAmendmentsSlow =
-        isFlood && wasAlwaysFull && amendments.getMeanTurnNanos() > FairLane.LEASE_NANOS / 2;
   }
 }

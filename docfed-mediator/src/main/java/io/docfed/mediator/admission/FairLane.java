@@ -310,10 +310,12 @@ final class FairLane {
     }
 
     private void recordCompletion() {
+      long nowNanos = nanoClock.getAsLong();
       turnCount++;
-      totalTurnNanos += nanoClock.getAsLong() - grantNanos;
+      totalTurnNanos += nowNanos - grantNanos;
+      slots.recordTurn(nowNanos - grantNanos, nowNanos);
       detector.recordCompletion();
-      slots.recordCompletion(runningClaims.size(), queueLength > 0, nanoClock.getAsLong());
+      slots.recordCompletion(runningClaims.size(), queueLength > 0, nowNanos);
     }
 
     private void dequeueClaim() {

@@ -9,6 +9,8 @@ interface SlotLimit {
 
   void recordCompletion(int runningCount, boolean hasWaiters, long nowNanos);
 
+  default void recordTurn(long turnNanos, long nowNanos) {}
+
   /** Returns false while the slots of slow requests must not pass to further ones. */
   default boolean allowsLeaseExpiry(long nowNanos) {
     return true;

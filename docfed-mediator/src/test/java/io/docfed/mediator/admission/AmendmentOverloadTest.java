@@ -63,7 +63,7 @@ class AmendmentOverloadTest {
     run(10_000, 1000, 5000);
 
     assertThat(queries).noneMatch(query -> query.isRefused);
-    assertThat(getPercentileMillis(queries, 99)).isLessThanOrEqualTo(50);
+    assertThat(getPercentileMillis(queries, 99)).isLessThanOrEqualTo(35);
     // The processors that the queries leave could run 1,000 a second.
     assertThat(listLatencies(amendments)).hasSizeGreaterThan(8000);
     assertThat(getPercentileMillis(amendments, 99)).isLessThan(500);
@@ -85,14 +85,14 @@ class AmendmentOverloadTest {
 
   @Test
   void amendmentsThatAllOutlastTheirLeaseAreRefusedInsteadOfAdmitted() {
-    amendmentCostMillis = 100;
-    run(20_000, 0, 200);
+    amendmentCostMillis = 150;
+    run(20_000, 0, 100);
     clearResults();
-    run(20_000, 0, 200);
+    run(20_000, 0, 100);
 
     assertThat(amendments).anyMatch(amendment -> amendment.isRefused);
-    assertThat(listLatencies(amendments)).hasSizeGreaterThan(1000);
-    assertThat(getPercentileMillis(amendments, 99)).isLessThan(5000);
+    assertThat(listLatencies(amendments)).hasSizeGreaterThan(700);
+    assertThat(getPercentileMillis(amendments, 99)).isLessThan(10_000);
   }
 
   private void clearResults() {
