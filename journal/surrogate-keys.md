@@ -52,6 +52,10 @@ What cannot be proven resynchronizes: a `TRUNCATE`, the removal of a header whos
 
 Known weakness: an owner who updates identities and then those documents' items without pause can postpone commits, which makes the source stale and not wrong.
 
+## Amendments of a live source
+
+An amendment of an item already locks its header, and writes a new header before its items. So each statement can find the surrogate key by a subquery, and the owner cannot change it meanwhile. Three mappings would break that, and are refused: a field on the items' column, a settable field on the header's column, and a header part that a document may lack.
+
 ## Not built
 
-A managed source, and a live one with `amendments: true`, are refused when their mapping is read. Their writes would have to resolve the key in each statement and insert headers first to get it. A managed source would also need it in its guards, checksums, staged loads and backups, where replicas draw different serial numbers.
+A managed source is refused when its mapping is read. It would need the key in its guards, checksums, staged loads and backups, and its replicas would draw different serial numbers.

@@ -6,7 +6,6 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.UnmappedData.Action;
-import io.docfed.model.id.IdList;
 import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
@@ -162,7 +161,7 @@ final class AffectedDataFinder {
   }
 
   private Sql matchComparedRows(MappedTable table, DocumentChange change) throws SQLException {
-    Sql isInDocument = table.matchIds("t", IdList.of(change.id()));
+    Sql isInDocument = table.matchDocument("t", change.id());
     return Sql.of(
                 "SELECT FROM {} t WHERE {} OFFSET {} LIMIT 1",
                 table.getSqlName(),
@@ -201,7 +200,7 @@ final class AffectedDataFinder {
     if (rows.isEmpty()) {
       return Sql.FALSE;
     }
-    Sql isInDocument = table.matchIds("t", IdList.of(change.id()));
+    Sql isInDocument = table.matchDocument("t", change.id());
     return table.isHeader() || rows.getFirst().isDeleteAll()
         ? isInDocument
         : Sql.and(

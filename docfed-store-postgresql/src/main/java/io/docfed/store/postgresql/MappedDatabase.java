@@ -8,6 +8,7 @@ import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.capture.LiveSources;
+import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
 import io.docfed.store.postgresql.driver.OversizedRowException;
@@ -49,12 +50,41 @@ public final class MappedDatabase {
       }
     }
     settings = PostgresSettings.read(schema, new Shard(0, readOnly, 0));
-    for (FragmentMapping mapping : settings.mappings()) {
-      if (!mapping.join().isEmpty() && source.hasPreparedWrites()) {
-        throw StoreOptions.of(source)
-            .createError(
-                "mapping.%s.join".formatted(mapping.getFragment().name()),
-                "excludes amendments: true, because an amendment locks and writes a document's items by a column that holds the identity");
+    if (source.hasPreparedWrites()) {
+      settings.mappings().stream()
+          .filter(mapping -> !mapping.join().isEmpty())
+          .forEach(this::checkWritableJoin);
+    }
+  }
+
+  /**
+   * An amendment locks the header that gives items their identity, and never changes their link.
+   */
+  private void checkWritableJoin(FragmentMapping items) {
+    FragmentMapping header = settings.mappings().getFirst();
+    String path = "mapping.%s.join".formatted(items.getFragment().name());
+    StoreOptions options = StoreOptions.of(getSource());
+    if (!header.view().listsAllDocuments()) {
+      throw options.createError(
+          path,
+          "excludes amendments: true, because a document may lack this source's part of the header");
+    }
+    for (FieldMapping field : items.fields()) {
+      if (!field.isConstant() && items.join().containsKey(field.getName())) {
+        throw options.createError(
+            path,
+            "with amendments: true, no field may map its column %s; remove the field %s"
+                .formatted(field.getName(), field.getField().name()));
+      }
+    }
+    for (FieldMapping field : header.fields()) {
+      if (!field.isConstant()
+          && !field.isComputed()
+          && items.join().containsValue(field.getName())) {
+        throw options.createError(
+            path,
+            "an amendment must not set the header's column %s; remove the field %s, or make it nullable and list it under computed_fields"
+                .formatted(field.getName(), field.getField().name()));
       }
     }
   }

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,10 @@ record UnmappedColumn(
     List<UnmappedColumn> columns = new ArrayList<>();
     for (MappedTable table : tables) {
       List<String> mappedNames =
-          table.listColumns().stream().map(column -> column.getMapping().getName()).toList();
+          Stream.concat(
+                  table.listColumns().stream().map(column -> column.getMapping().getName()),
+                  table.getMapping().join().keySet().stream())
+              .toList();
       columns.addAll(
           Sql.of(
                   QUERY,

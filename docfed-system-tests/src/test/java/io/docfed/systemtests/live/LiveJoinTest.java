@@ -9,6 +9,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.source.capture.CaptureProvider;
 import io.docfed.systemtests.fixture.ApiResponse;
+import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import java.sql.Connection;
@@ -55,6 +56,9 @@ class LiveJoinTest {
       INSERT INTO seals VALUES (1, 'a'), (2, 'b'), (3, 'c'), (-1, 'orphan')""";
 
   private static final String FULL_IDENTITY = "ALTER TABLE declarations REPLICA IDENTITY FULL";
+  private static final String SLOT_QUERY = "SELECT slot_name FROM pg_replication_slots";
+  private static final String TORN_DOCUMENTS =
+      "SELECT mrn AS line FROM declarations d WHERE total <> (SELECT coalesce(sum(amount), 0) FROM d.goods)";
   private static final String JOINED_ROWS =
       "SELECT concat_ws(' ', %s) AS line FROM declarations d JOIN %s";
 
@@ -81,7 +85,14 @@ class LiveJoinTest {
     assertThatThrownBy(this::checkSource)
         .hasMessageContaining("the join of \"seals\" must have one column");
     definition.withObject("/sources/port").put("amendments", true);
-    assertThatThrownBy(this::checkSource).hasMessageContaining("goods.join: excludes amendments");
+    definition.withObject("/fields").put("id", "BIGINT");
+    definition
+        .withObject("/sources/port")
+        .put("view", "SELECT mrn, id, total, goods, seals FROM declarations");
+    assertThatThrownBy(this::checkSource)
+        .hasMessageContaining("must not set the header's column id");
+    definition.withObject("/collections/goods").put("owner", "BIGINT");
+    assertThatThrownBy(this::checkSource).hasMessageContaining("no field may map its column owner");
   }
 
   private void checkSource() {
@@ -98,8 +109,7 @@ class LiveJoinTest {
     try (LocalFederation federation = LocalFederation.start(definition, List.of(), 1)) {
       LiveCluster cluster = new LiveCluster(databases, federation);
       cluster.waitUntilState("port", "streaming");
-      String slotQuery = "SELECT slot_name FROM pg_replication_slots";
-      List<String> slots = databases.queryStrings("port", slotQuery);
+      List<String> slots = databases.queryStrings("port", SLOT_QUERY);
       for (String statements :
           List.of(
               "UPDATE goods SET remark = " + OrderDatabases.TOAST_TEXT + " WHERE owner < 4",
@@ -120,11 +130,7 @@ class LiveJoinTest {
             if (i == 6) {
               federation.restartNode("port-s0-r0");
             }
-            assertThat(
-                    queryLines(
-                        cluster,
-                        "SELECT mrn AS line FROM declarations d WHERE total <> (SELECT coalesce(sum(amount), 0) FROM d.goods)"))
-                .isEmpty();
+            assertThat(queryLines(cluster, TORN_DOCUMENTS)).isEmpty();
           }
         } finally {
           isStopped.set(true);
@@ -132,7 +138,7 @@ class LiveJoinTest {
         owner.get();
       }
       assertMirrorEqualsDatabase(cluster);
-      assertThat(databases.queryStrings("port", slotQuery))
+      assertThat(databases.queryStrings("port", SLOT_QUERY))
           .as("no resynchronization")
           .isEqualTo(slots);
 
@@ -144,6 +150,80 @@ class LiveJoinTest {
         assertMirrorEqualsDatabase(cluster);
       }
     }
+  }
+
+  @Test
+  void amendmentsWriteItemsByTheirHeadersKey() throws Exception {
+    databases.execute("port", FULL_IDENTITY);
+    definition.withObject("/fields").put("id", "BIGINT?");
+    definition
+        .withObject("/sources/port")
+        .put("view", "SELECT mrn, id, total, goods, seals FROM declarations")
+        .put("amendments", true)
+        .withObject("/store")
+        .putArray("computed_fields")
+        .add("id");
+    checkSource();
+    try (LocalFederation federation = LocalFederation.start(definition, List.of(), 1)) {
+      LiveCluster cluster = new LiveCluster(databases, federation);
+      cluster.waitUntilState("port", "streaming");
+      List<String> slots = databases.queryStrings("port", SLOT_QUERY);
+      sendAmendment(
+              cluster,
+              "new",
+              "{'create': {'mrn': 'new', 'total': 5, 'goods': [{'n': 1, 'amount': 5}], 'seals': [{'seal': 'x'}]}}")
+          .requireSuccess();
+      databases.execute("port", "UPDATE declarations SET id = -2 WHERE mrn = 'M2'");
+      sendAmendment(
+              cluster,
+              "M2",
+              "{'insert': {'goods': [{'n': 4, 'amount': 2}]}, 'upsert': {'goods': [{'n': 1, 'amount': 0}]}, 'delete': {'goods': [2]}}")
+          .requireSuccess();
+      ApiResponse preview =
+          cluster
+              .getClient()
+              .sendPost(
+                  "/v1/amendment-previews",
+                  "{\"amendment_id\": \"p\", \"type\": \"declarations\", \"id\": \"M1\", \"drop\": true}");
+      assertThat(preview.requireSuccess().toString()).doesNotContain("owner");
+      sendAmendment(cluster, "M1", "{'drop': true}").requireSuccess();
+      assertThat(sendAmendment(cluster, "M3", "{'set': {'id': 9000}}").status()).isEqualTo(400);
+      assertThat(
+              databases.queryStrings(
+                  "port",
+                  "SELECT concat_ws(' ', owner, n, amount) FROM goods WHERE owner < 3 OR owner > 7000 ORDER BY owner, n"))
+          .containsExactly("-2 1 0", "-2 3 1", "-2 4 2", "7001 1 5");
+      assertMirrorEqualsDatabase(cluster);
+
+      // The owner moves the amended identities between rows. No amendment may tear a document.
+      AtomicBoolean isStopped = new AtomicBoolean();
+      try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+        Future<?> owner = executor.submit(() -> runOwner(isStopped));
+        try {
+          for (int committedCount = 0, n = 100; committedCount < 20; n++) {
+            String changes = "{'insert': {'goods': [{'n': %d, 'amount': 0}]}}".formatted(n);
+            ApiResponse response = sendAmendment(cluster, "M" + (10 + n % 10), changes);
+            assertThat(response.status()).as("%s", response.body()).isIn(200, 404, 409, 429, 503);
+            committedCount += response.status() == 200 ? 1 : 0;
+            assertThat(n).as("attempts").isLessThan(2000);
+          }
+          assertThat(queryLines(cluster, TORN_DOCUMENTS)).isEmpty();
+        } finally {
+          isStopped.set(true);
+        }
+        owner.get();
+      }
+      assertMirrorEqualsDatabase(cluster);
+      assertThat(databases.queryStrings("port", SLOT_QUERY))
+          .as("no resynchronization")
+          .isEqualTo(slots);
+    }
+  }
+
+  private static ApiResponse sendAmendment(LiveCluster cluster, String id, String changes) {
+    return cluster
+        .getClient()
+        .sendAmendment("declarations", id, Json.parse(changes.replace('\'', '"')));
   }
 
   /** Each transaction keeps the totals right. Identities and surrogate keys move between rows. */

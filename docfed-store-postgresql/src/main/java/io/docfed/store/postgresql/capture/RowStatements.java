@@ -5,10 +5,10 @@ import io.docfed.model.change.RowChange;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.change.RowSelection;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import io.docfed.source.mapping.FieldMapping;
+import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The statements with which an amendment reads and writes one document's rows of one table. */
 record RowStatements(MappedTable table, DocumentId id) {
   private Sql matchDocument() {
-    return table.matchIds("t", IdList.of(id));
+    return table.matchDocument("t", id);
   }
 
   private Sql matchKeys(List<Object> itemKeys) {
@@ -127,7 +127,11 @@ record RowStatements(MappedTable table, DocumentId id) {
     List<MappedColumn> columns = table.listColumns();
     List<@Nullable String> literals = table.formatRow(id, row);
     Map<String, Sql> valuesByName = new LinkedHashMap<>();
-    for (int index = 0; index < columns.size(); index++) {
+    HeaderJoin join = table.getJoin();
+    if (join != null) {
+      valuesByName.put(Sql.quoteName(table.listKeyNames().getFirst()), join.selectReference(id));
+    }
+    for (int index = join == null ? 0 : 1; index < columns.size(); index++) {
       boolean takesDefault =
           literals.get(index) == null && columns.get(index).getMapping().isComputed();
       if (!columns.get(index).isGenerated() && !takesDefault) {

@@ -1,6 +1,7 @@
 package io.docfed.store.postgresql.table;
 
 import io.docfed.model.Suggestions;
+import io.docfed.model.id.DocumentId;
 import io.docfed.source.mapping.FragmentMapping;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,23 @@ public final class HeaderJoin {
                         headerAlias,
                         Sql.quoteName(pair.headerColumn.name())))
             .toList());
+  }
+
+  /** Returns the value that the items of a document have in the first column of the join. */
+  public Sql selectReference(DocumentId id) {
+    return Sql.of(
+        "(SELECT h.{} FROM {} h WHERE {})",
+        Sql.quoteName(pairs.getFirst().headerColumn.name()),
+        header.getSqlName(),
+        header.matchDocument("h", id));
+  }
+
+  /** Matches the items of a document. The alias names their table itself. */
+  Sql matchDocument(String alias, DocumentId id) {
+    return Sql.of(
+        "EXISTS (SELECT FROM {} h WHERE {})",
+        header.getSqlName(),
+        Sql.and(header.matchDocument("h", id), matchHeader(alias, "h")));
   }
 
   /**

@@ -308,6 +308,11 @@ public final class MappedTable {
     return identity.matchIds(alias, mapping.ids().toExternalIds(ids));
   }
 
+  /** Matches the rows of a document. The alias names the table itself, instead of its relation. */
+  public Sql matchDocument(String alias, DocumentId id) {
+    return join == null ? matchIds(alias, IdList.of(id)) : join.matchDocument(alias, id);
+  }
+
   public DocumentId readId(ResultSet row, int index) throws SQLException {
     return mapping.toDocumentId(identity.readExternalValue(row, index));
   }
