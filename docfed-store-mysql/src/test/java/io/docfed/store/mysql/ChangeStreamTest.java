@@ -48,7 +48,7 @@ class ChangeStreamTest {
               "FLUSH BINARY LOGS",
               "REPLACE INTO orders (id, amount) VALUES (1, NULL), (3, 30); FLUSH BINARY LOGS; UPDATE items SET id = 3 WHERE id = 2",
               "BEGIN; DELETE FROM items; ROLLBACK",
-              "CREATE INDEX amounts ON orders (amount); OPTIMIZE TABLE orders; CREATE TABLE copy AS SELECT * FROM orders; DROP TABLE copy",
+              "ANALYZE TABLE orders; CREATE TABLE copy AS SELECT * FROM orders; DROP TABLE copy",
               "CREATE TRIGGER t AFTER UPDATE ON orders FOR EACH ROW DELETE FROM items WHERE id = NEW.id; UPDATE orders SET amount = 1 WHERE id = 1",
               "CREATE TEMPORARY TABLE orders (a int); TRUNCATE orders",
               "/* nightly */ truncate table `items`; INSERT INTO items VALUES (2, 2, 2)",
@@ -141,6 +141,8 @@ class ChangeStreamTest {
               "SET binlog_format = STATEMENT; UPDATE v SET quantity = 99 -> binlog_format",
               "SET binlog_row_image = MINIMAL; UPDATE items SET quantity = 98 -> binlog_row_image",
               "ALTER TABLE items TRUNCATE PARTITION p0 -> DDL",
+              "CREATE INDEX amounts ON orders (amount) -> DDL",
+              "OPTIMIZE TABLE orders -> DDL",
               "USE mysql; ALTER TABLE " + name + ".orders MODIFY amount bigint FIRST -> DDL",
               "CREATE TABLE staged LIKE orders; RENAME TABLE orders TO old, staged TO orders -> DDL",
               "SET sql_log_bin = 0; ALTER TABLE items MODIFY quantity int; SET sql_log_bin = 1; UPDATE items SET quantity = 1 -> columns")) {
@@ -152,6 +154,22 @@ class ChangeStreamTest {
       source.execute("SET sql_log_bin = 0; ALTER TABLE items MODIFY quantity int unsigned");
       assertThatThrownBy(source.getStream()::checkRetainedBytes)
           .isInstanceOf(ContinuityException.class);
+    }
+  }
+
+  /**
+   * A dump of a server with GTIDs turns the binary log off. The creation time has whole seconds.
+   */
+  @Test
+  void resynchronizesAfterTheUnloggedRestoreOfADump() {
+    try (TestSource source = TestSource.loadOrders(server, "")) {
+      source.execute("DELETE FROM items; DO sleep(1.1)");
+      source.assertMirrorEqualsOrders();
+      source.execute("SET sql_log_bin = 0; DROP TABLE items, orders;" + TestSource.ORDER_TABLES);
+      assertThatThrownBy(source.getStream()::checkRetainedBytes)
+          .isInstanceOf(ContinuityException.class);
+      source.assertResumptionFails("definition");
+      source.assertMirrorEqualsOrders();
     }
   }
 

@@ -25,13 +25,12 @@ final class LoggedStatements {
   /** Statements that change no row of an existing table. */
   private static final Pattern HARMLESS =
       compile(
-          "(?:GRANT|REVOKE|ANALYZE|OPTIMIZE|FLUSH|SET~(?:PASSWORD|DEFAULT~ROLE)"
-              + "|CREATE~(?:UNIQUE|FULLTEXT|SPATIAL|INDEX)"
+          "(?:GRANT|REVOKE|ANALYZE|FLUSH|SET~(?:PASSWORD|DEFAULT~ROLE)"
               + "|(?:CREATE(?:~OR~REPLACE)?|ALTER|DROP)~(?:USER|ROLE|ALGORITHM|DEFINER|VIEW|TRIGGER|PROCEDURE|FUNCTION|EVENT))\\b");
 
   /** Statements that change only the tables that they name. A query in them can call a function. */
   private static final Pattern DEFINITION =
-      compile("(?:CREATE(?!.*\\bSELECT\\b)|ALTER|DROP|RENAME|TRUNCATE|REPAIR)\\b");
+      compile("(?:CREATE(?!.*\\bSELECT\\b)|ALTER|DROP|RENAME|TRUNCATE|REPAIR|OPTIMIZE)\\b");
 
   private static final Pattern NEW_TABLE = compile("CREATE~TABLE\\b");
   private static final Pattern DROPPED_DATABASE =

@@ -190,7 +190,7 @@ final class MysqlChangeStream implements ChangeStream {
     return 0;
   }
 
-  /** Detects the DDL of a session with sql_log_bin = 0. */
+  /** Detects the DDL of a session with sql_log_bin = 0, such as one that restores a dump. */
   private boolean verifyDefinitions(MysqlConnection connection) throws IOException {
     for (WatchedTable table : tables.listTables()) {
       Table bound = table.getDefinition();

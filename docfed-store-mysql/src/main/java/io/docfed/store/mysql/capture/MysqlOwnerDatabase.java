@@ -146,8 +146,7 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
     WatchedTables tables = prerequisites.bindTables();
     prerequisites.checkNoProblems();
     if (!tables.computeFingerprint(database).equals(position.fingerprint())) {
-      throw new ContinuityException(
-          "the source's mapping, or a table's columns or foreign keys have changed");
+      throw new ContinuityException("the source's mapping, or a table's definition has changed");
     }
     BinlogOffset end = CommitProgress.readLoggedEnd(connection);
     if (end.isBefore(position.end())) {

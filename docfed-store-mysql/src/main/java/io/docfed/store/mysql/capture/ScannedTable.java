@@ -61,11 +61,10 @@ final class ScannedTable implements TableScan.Table<ControlConnection> {
       return List.of();
     }
     String query =
-        "SELECT min(%1$s) + 0, max(%1$s) + 0, (SELECT coalesce(max(data_length), 0) FROM information_schema.tables WHERE table_schema = %2$s AND table_name = %3$s) FROM %4$s"
+        "SELECT min(%1$s) + 0, max(%1$s) + 0, (%2$s) FROM %3$s"
             .formatted(
                 column.getSqlName(),
-                SqlText.quoteText(table.definition().name().databaseName()),
-                SqlText.quoteText(table.definition().name().name()),
+                table.definition().name().formatStatusQuery("coalesce(max(data_length), 0)"),
                 table.definition().name());
     List<ResultRow> rows =
         control.call(

@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  * The definition of a table or a view.
  *
  * @param engine empty for a view
+ * @param creationTime changes when the table is created again or rebuilt, also without the binary
+ *     log
  * @param indexes the primary key first
  */
 public record Table(
     TableName name,
     String engine,
+    String creationTime,
     boolean isSystemVersioned,
     List<Column> columns,
     List<Index> indexes,
@@ -49,7 +52,7 @@ public record Table(
         "SHOW FULL COLUMNS FROM " + name, row -> columns.add(Column.read(columns.size(), row)));
     List<Index> indexes = readIndexes(connection, name);
     if (indexes.isEmpty() && isView(connection, name)) {
-      return new Table(name, "", false, columns, List.of(), List.of());
+      return new Table(name, "", "", false, columns, List.of(), List.of());
     }
     String statement = connection.queryRows("SHOW CREATE TABLE " + name).getFirst().getText(1);
     Matcher options = OPTIONS.matcher(statement);
@@ -59,6 +62,7 @@ public record Table(
     return new Table(
         name,
         options.group(1),
+        connection.queryText(name.formatStatusQuery("max(create_time)")),
         options.group(2).contains(" WITH SYSTEM VERSIONING"),
         columns,
         indexes,
@@ -116,7 +120,7 @@ public record Table(
 
   /** Returns all that decides which rows the table has, and how the binary log stores them. */
   public String describeLayout() {
-    return List.of(name, engine, columns, foreignKeys).toString();
+    return List.of(name, engine, creationTime, columns, foreignKeys).toString();
   }
 
   public boolean isIndexed(Column column) {

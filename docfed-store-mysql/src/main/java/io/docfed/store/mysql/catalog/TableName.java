@@ -17,6 +17,12 @@ public record TableName(String databaseName, String name) {
     return new TableName(databaseName.toLowerCase(Locale.ROOT), name.toLowerCase(Locale.ROOT));
   }
 
+  /** Returns a query for an aggregate of the table's row in information_schema.tables. */
+  public String formatStatusQuery(String aggregate) {
+    return "SELECT %s FROM information_schema.tables WHERE table_schema = %s AND table_name = %s"
+        .formatted(aggregate, SqlText.quoteText(databaseName), SqlText.quoteText(name));
+  }
+
   /** Returns the quoted name. */
   @Override
   public String toString() {
