@@ -71,6 +71,12 @@ final class TrafficOptions {
               + " Default: none if every mediator has a loopback address, else zstd.")
   private @Nullable Compression compression;
 
+  /**
+   * With one of three mediators on a contended core, this about halved p99. It is off by default
+   * because the benchmark's clients have no balancer, and a slow mediator must show in its figures.
+   * Turn it on to predict a deployment behind a least-connections balancer. See "A slow mediator"
+   * in journal/search-cpu.md.
+   */
   @Option(
       names = "--least-busy",
       description =
