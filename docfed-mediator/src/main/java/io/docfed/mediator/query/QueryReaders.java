@@ -55,7 +55,7 @@ final class QueryReaders {
             snapshot,
             new ReaderOptions(
                 slots.clone(), allowPartial, useViews, isTraced, query.getAccess().getRowFilter()));
-    if (query.getAccess().restrictsRows()) {
+    if (query.getAccess().restrictsRows() && reader.mayHaveReadOnlySource()) {
       // Which sources the search reaches depends on hidden documents.
       query.listProjections().forEach(reader::recordUnversionedSources);
     }
