@@ -95,7 +95,7 @@ class RecoveryTest {
     cluster.runCommand("backup", "--output", discardedBackup).requireSuccess();
     deleteNodes();
 
-    assertThat(runFailing("restore", "--all", "--from", backup, "--except", "shop,treasury"))
+    assertThat(cluster.runFailingCommand("restore", "--all", "--from", backup, "--except", "shop,treasury"))
         .contains("shop holds commit " + lastCommit, "docfed recover");
     assertThat(cluster.runCommand("recover", "--from", backup, "--no-start").requireSuccess())
         .contains(
@@ -107,7 +107,7 @@ class RecoveryTest {
     assertRecovered(expected, sharedCommit);
     assertThat(amendOrder(2, DROP_ORDER)).isGreaterThan(lastCommit);
     cluster.runCommand("cluster", "stop", "archive").requireSuccess();
-    assertThat(runFailing("restore", "--from", discardedBackup, "archive"))
+    assertThat(cluster.runFailingCommand("restore", "--from", discardedBackup, "archive"))
         .contains("the commit log lacks the backup's commit " + lastCommit);
   }
 
@@ -164,7 +164,7 @@ class RecoveryTest {
     copyDatabase("treasury", "latest");
     copyDatabase("older", "treasury");
 
-    assertThat(runFailing("recover", "--from", backup))
+    assertThat(cluster.runFailingCommand("recover", "--from", backup))
         .contains("shop: it holds commit " + tornCommit + ", but treasury lacks its part", "id [3]")
         .doesNotContain("archive lacks");
     assertThat(cluster.getDataDirectory().resolve("nodes/commit-log-1/data")).doesNotExist();
@@ -191,7 +191,7 @@ class RecoveryTest {
     deleteNodes();
     server.execute("treasury", "ALTER TABLE docfed.state DROP CONSTRAINT is_stalled");
 
-    assertThat(runFailing("recover", "--from", backup))
+    assertThat(cluster.runFailingCommand("recover", "--from", backup))
         .contains("treasury: it has not applied amendments", "treasury lacks its part", "id [2]");
     assertThat(cluster.getDataDirectory().resolve("nodes/treasury/prepared-changes.jsonl"))
         .content()
@@ -206,8 +206,8 @@ class RecoveryTest {
     readOrders();
     deleteNodes();
 
-    assertThat(runFailing("recover")).contains("archive: its embedded store is lost");
-    assertThat(runFailing("recover", "--from", backup))
+    assertThat(cluster.runFailingCommand("recover")).contains("archive: its embedded store is lost");
+    assertThat(cluster.runFailingCommand("recover", "--from", backup))
         .contains("but archive lacks its part", "id [9]");
 
     cluster.runCommand("recover", "--from", backup, "--accept-doubts").requireSuccess();
@@ -226,7 +226,7 @@ class RecoveryTest {
     for (int number = 1; number <= 3; number++) {
       MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes/commit-log-" + number));
     }
-    assertThat(runFailing("recover", "--from", backup, "--accept-doubts"))
+    assertThat(cluster.runFailingCommand("recover", "--from", backup, "--accept-doubts"))
         .contains("nodes/archive", "which the backup lacks", "move it away");
 
     MoreFiles.deleteRecursively(cluster.getDataDirectory());
@@ -237,16 +237,16 @@ class RecoveryTest {
         .put("unit", 10);
     Path outdated = Files.writeString(cluster.resolvePath("outdated.yaml"), federation.toString());
     String port = Integer.toString(cluster.getFirstPort());
-    assertThat(runFailing("recover", "--config", outdated.toString(), "--port", port))
+    assertThat(cluster.runFailingCommand("recover", "--config", outdated.toString(), "--port", port))
         .contains(
             "shop: its federation had the source archive, which the federation file lacks",
             "together with archive, which the federation file lacks",
             "treasury: its database was written with another mapping");
 
-    assertThat(runFailing("recover", "--from", backup)).contains("edited after the backup");
+    assertThat(cluster.runFailingCommand("recover", "--from", backup)).contains("edited after the backup");
 
     cluster.runCommand("recover", "--accept-doubts", "--no-start").requireSuccess();
-    assertThat(runFailing("recover", "--from", backup)).contains("without this backup");
+    assertThat(cluster.runFailingCommand("recover", "--from", backup)).contains("without this backup");
   }
 
   @Test
@@ -352,10 +352,4 @@ class RecoveryTest {
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
   }
 
-  /** Returns both outputs. */
-  private String runFailing(String... arguments) throws Exception {
-    Commands.Result result = cluster.runCommand(arguments);
-    assertThat(result.exitCode()).as(result.standardOutput()).isEqualTo(1);
-    return result.standardOutput() + result.standardError();
-  }
 }

@@ -210,7 +210,7 @@ class LiveDivergenceTest {
     try (Connection connection = server.connect("postgres")) {
       String name =
           Sql.of(
-                  "SELECT name || 'ab_' || split_part(detail, ':', 3) FROM docfed_shop_ledger WHERE right(name, 1) = '_'")
+                  "SELECT name || 'ab_' || split_part(detail, ':', 3) FROM docfed_shop_ledger WHERE name ~ '^[0-9a-f]+_$'")
               .queryStrings(connection)
               .getFirst();
       Sql.of("BEGIN; PREPARE TRANSACTION {}", Sql.quoteLiteral("docfed_shop:" + name))

@@ -101,9 +101,9 @@ class LiveLogLossTest {
         BEGIN; UPDATE orders SET state = 'UNDECIDED' WHERE id = 5; %s"""
             .formatted(formatPrepare.apply("pay"), formatPrepare.apply("other")));
 
-    assertThat(runFailing("recover", "--from", backup, "--accept-doubts"))
+    assertThat(cluster.runFailingCommand("recover", "--from", backup, "--accept-doubts"))
         .contains("1 prepared transactions were committed", "either acknowledged or aborted");
-    assertThat(runFailing("recover", "--from", backup, "--undecided", "rollback"))
+    assertThat(cluster.runFailingCommand("recover", "--from", backup, "--undecided", "rollback"))
         .contains("north: it holds amendments whose parts office lacks, of id [3]")
         .doesNotContain("billing lacks", "north lacks", "west lacks", "The sources agree");
     cluster.runCommand("recover", "--from", backup, "--accept-doubts").requireSuccess();
@@ -115,7 +115,7 @@ class LiveLogLossTest {
     databases.execute(
         "north_orders",
         "UPDATE docfed_north_ledger SET detail = detail || ' added' WHERE name LIKE '0_sources%'");
-    assertThat(runFailing("recover")).contains("north: its federation had the source added");
+    assertThat(cluster.runFailingCommand("recover")).contains("north: its federation had the source added");
     cluster.runCommand("recover", "--accept-doubts").requireSuccess();
     assertRecovered();
   }
@@ -163,12 +163,6 @@ class LiveLogLossTest {
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
   }
 
-  /** Returns both outputs. */
-  private String runFailing(String... arguments) throws Exception {
-    Commands.Result result = cluster.runCommand(arguments);
-    assertThat(result.exitCode()).as(result.standardOutput()).isEqualTo(1);
-    return result.standardOutput() + result.standardError();
-  }
 
   private static ObjectNode parseYaml(String text) throws IOException {
     return (ObjectNode) new YAMLMapper().readTree(text);
