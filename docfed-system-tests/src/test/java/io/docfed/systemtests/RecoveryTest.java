@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.io.MoreFiles;
 import io.docfed.store.postgresql.LocalPostgres;
-import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.MongoDatabases;
 import io.docfed.systemtests.fixture.PortRange;
@@ -95,7 +94,9 @@ class RecoveryTest {
     cluster.runCommand("backup", "--output", discardedBackup).requireSuccess();
     deleteNodes();
 
-    assertThat(cluster.runFailingCommand("restore", "--all", "--from", backup, "--except", "shop,treasury"))
+    assertThat(
+            cluster.runFailingCommand(
+                "restore", "--all", "--from", backup, "--except", "shop,treasury"))
         .contains("shop holds commit " + lastCommit, "docfed recover");
     assertThat(cluster.runCommand("recover", "--from", backup, "--no-start").requireSuccess())
         .contains(
@@ -206,7 +207,8 @@ class RecoveryTest {
     readOrders();
     deleteNodes();
 
-    assertThat(cluster.runFailingCommand("recover")).contains("archive: its embedded store is lost");
+    assertThat(cluster.runFailingCommand("recover"))
+        .contains("archive: its embedded store is lost");
     assertThat(cluster.runFailingCommand("recover", "--from", backup))
         .contains("but archive lacks its part", "id [9]");
 
@@ -237,16 +239,19 @@ class RecoveryTest {
         .put("unit", 10);
     Path outdated = Files.writeString(cluster.resolvePath("outdated.yaml"), federation.toString());
     String port = Integer.toString(cluster.getFirstPort());
-    assertThat(cluster.runFailingCommand("recover", "--config", outdated.toString(), "--port", port))
+    assertThat(
+            cluster.runFailingCommand("recover", "--config", outdated.toString(), "--port", port))
         .contains(
             "shop: its federation had the source archive, which the federation file lacks",
             "together with archive, which the federation file lacks",
             "treasury: its database was written with another mapping");
 
-    assertThat(cluster.runFailingCommand("recover", "--from", backup)).contains("edited after the backup");
+    assertThat(cluster.runFailingCommand("recover", "--from", backup))
+        .contains("edited after the backup");
 
     cluster.runCommand("recover", "--accept-doubts", "--no-start").requireSuccess();
-    assertThat(cluster.runFailingCommand("recover", "--from", backup)).contains("without this backup");
+    assertThat(cluster.runFailingCommand("recover", "--from", backup))
+        .contains("without this backup");
   }
 
   @Test
@@ -351,5 +356,4 @@ class RecoveryTest {
     cluster.runCommand("cluster", "down").requireSuccess();
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
   }
-
 }

@@ -80,7 +80,7 @@ public final class RecoveryRecords {
           String amendmentId = amendment.info().amendmentId();
           if (environment.log().findAmendment(amendmentId, environment.lifetime()) == null) {
             lines.add(
-                "among them document %s (amendment \"%s\" by %s), which changed %s"
+                "document %s (amendment \"%s\" by %s), which changed %s"
                     .formatted(
                         amendment.documentId(),
                         amendmentId,

@@ -31,6 +31,10 @@ final class JournalTable {
         Sql.bind(keys.stream().map(puts::get).toArray(byte[][]::new), "bytea[]"));
   }
 
+  Sql selectRecord(String key) {
+    return Sql.of("SELECT FROM {} WHERE key = {}", journalTable, Sql.bind(key, "text"));
+  }
+
   Sql formatDelete(List<String> keys) {
     return Sql.of(
         "DELETE FROM {} WHERE key = ANY((SELECT {})::text[])",

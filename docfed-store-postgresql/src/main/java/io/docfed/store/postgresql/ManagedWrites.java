@@ -56,7 +56,8 @@ final class ManagedWrites {
 
   /** Must be called once, before the first write. */
   void readCatchUpState() {
-    journal.scanRecords(CATCH_UP_KEY, (_, _) -> suspendsTriggers = true);
+    suspendsTriggers =
+        writer.commit(connection -> journal.selectRecord(CATCH_UP_KEY).queryExists(connection));
   }
 
   void commitWrite(StoreWrite write) {

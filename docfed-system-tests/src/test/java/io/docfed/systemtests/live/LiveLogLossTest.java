@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.io.MoreFiles;
 import io.docfed.source.wire.AmendmentRecord;
-import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.io.IOException;
@@ -115,7 +114,8 @@ class LiveLogLossTest {
     databases.execute(
         "north_orders",
         "UPDATE docfed_north_ledger SET detail = detail || ' added' WHERE name LIKE '0_sources%'");
-    assertThat(cluster.runFailingCommand("recover")).contains("north: its federation had the source added");
+    assertThat(cluster.runFailingCommand("recover"))
+        .contains("north: its federation had the source added");
     cluster.runCommand("recover", "--accept-doubts").requireSuccess();
     assertRecovered();
   }
@@ -162,7 +162,6 @@ class LiveLogLossTest {
     cluster.runCommand("cluster", "down").requireSuccess();
     MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
   }
-
 
   private static ObjectNode parseYaml(String text) throws IOException {
     return (ObjectNode) new YAMLMapper().readTree(text);
