@@ -9,7 +9,7 @@ A page's documents are read again for every search that shows them. In a profile
 | Option | Saves on a hit | Bytes for a dossier | Result |
 |---|---|--:|---|
 | **Rows as the sources encode them** | the calls and the fetches | 1,500 | Chosen. It serves every protocol and operator, and the most documents fit |
-| JSON | also 100 ns a row | 5,200 | Not built: a third as many documents fit, and sort keys and the PostgreSQL protocol need the rows too |
+| JSON | also 100 ns a row | 5,200 | Only [beside the rows of frequent documents](#json-of-frequent-documents): a third as many fit, and sort keys and the PostgreSQL protocol need the rows too |
 | A Zstandard frame for each document | also the compression | 1,200 | Not built. Several clients decode only a body's first frame. Blocks of separate frames cannot be joined into one, because each assumes its own initial repeat offsets |
 | Whole answers | the search too | | Ruled out: it would only serve repeated queries |
 
@@ -48,3 +48,17 @@ The first version answered from the cache while a source was paused. The answers
 Each is one run, and the first precedes the rules under [Outages](#outages). `--uniform` was not run at a size where the cache holds a small share of the documents, nor any size with live sources.
 
 At 1 million, the bytes from sources fell from 16.7 to 3.1 KB a search, and the calls from 0.6 to 0.3. At 3 million and 7,000 searches/s, the sources' CPU time fell from 0.62 to 0.49 ms a search, in a build with [other changes](search-cpu.md#the-third-round) too. **The mediator gained nothing there**, which was a wrong guess: a lookup costs about 2 µs a document, probably in cache misses, and a page with one missing document still pays for a whole call.
+
+## JSON of frequent documents
+
+Writing rows as JSON was 14% of a mediator, and generated code made that only a quarter faster.
+
+| Option | Result |
+|---|---|
+| JSON instead of rows | Not built: the ring would hold 370,000 dossiers instead of 1.3 million, and a miss costs three times what a hit saves |
+| A second ring for JSON | Not built: a second lookup, and a fixed division of the memory |
+| **JSON as a suffix of the entry, added on one hit in eight, and dropped when the entry moves to the front** | Chosen. Only a document with several hits in half a turn of the ring has it, so a large data set keeps its capacity |
+
+The suffix holds each collection's JSON, so it serves any list of columns and the PostgreSQL protocol. `numbers_as_strings` does not use it. It stays in the ring until it is written, and is then copied straight to the response. If it has been overwritten by then, the rows are transcoded, which the query has copied. Readers take no lock: they compare the ring's end with their position after each copy.
+
+At 3 million dossiers, transcoding fell from 11.3 to 3.1% of the mediator, of which the generated code explains about 2.8 points. Copying the JSON takes 1.5%. The effect on the hit rate at 3 billion was not measured.
