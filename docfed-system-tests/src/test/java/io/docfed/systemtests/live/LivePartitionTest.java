@@ -21,9 +21,12 @@ class LivePartitionTest {
       document: orders
       identity: {order_id: BIGINT}
       fields: {region: VARCHAR, total: BIGINT}
+      collections:
+        lines: {number: INTEGER, product: VARCHAR}
       sources:
-        east: {view: "SELECT * FROM orders WHERE region = 'E'", mode: live, store: {type: postgresql}}
-        west: {view: "SELECT * FROM orders WHERE region = 'W'"}
+        stock: {view: "SELECT order_id, lines FROM orders", mode: live, store: {type: postgresql}}
+        east: {view: "SELECT order_id, region, total FROM orders WHERE region = 'E'", mode: live, store: {type: postgresql}}
+        west: {view: "SELECT order_id, region, total FROM orders WHERE region = 'W'"}
       """;
   private static final String TABLE =
       "CREATE TABLE orders (order_id bigint PRIMARY KEY, region text DEFAULT 'E', total bigint)";
@@ -44,8 +47,10 @@ class LivePartitionTest {
         .set(
             "options",
             Json.MAPPER.valueToTree(databases.getServer().getStoreOptions(databaseName)));
+    definition.withObject("/sources/stock/store").set("options", Json.MAPPER.valueToTree(databases.getServer().getStoreOptions("stock")));
     cluster = new LiveCluster(databases, LocalFederation.start(definition, List.of(), 1));
     cluster.waitUntilState("east", "streaming");
+    cluster.waitUntilState("stock", "streaming");
     client = cluster.getClient();
   }
 
@@ -70,17 +75,17 @@ class LivePartitionTest {
 
   @Test
   void dropGivesASharedIdToTheLivePartition() throws Exception {
-    client.sendPost("/v1/imports", ORDER.formatted(2)).requireSuccess();
-    cluster.execute(databaseName, "INSERT INTO orders VALUES (2, 'E', 7)");
+    client.sendPost("/v1/imports", ORDER.formatted(502)).requireSuccess();
+    cluster.execute(databaseName, "INSERT INTO orders VALUES (502, 'E', 7)");
     cluster
-        .queryCurrent("SELECT * FROM orders WHERE order_id = 2")
+        .queryCurrent("SELECT * FROM orders WHERE order_id = 502")
         .requireError(502, "SOURCE_ERROR");
 
-    client.sendAmendment("orders", 2, Json.parse("{\"drop\": true}")).requireSuccess();
+    client.sendAmendment("orders", 502, Json.parse("{\"drop\": true}")).requireSuccess();
 
     Polling.waitUntil(
         "east holds the id",
-        () -> client.getDocument("orders", 2).body().path("total").asInt() == 7);
+        () -> client.getDocument("orders", 502).body().path("total").asInt() == 7);
   }
 
   @Test
@@ -99,7 +104,7 @@ class LivePartitionTest {
         () ->
             cluster
                 .databases()
-                .queryStrings("postgres", "SELECT database FROM pg_replication_slots")
+                .queryStrings("postgres", "SELECT database FROM pg_replication_slots WHERE database <> 'stock'")
                 .equals(List.of("moved")));
     cluster.waitUntilState("east", "streaming");
   }
