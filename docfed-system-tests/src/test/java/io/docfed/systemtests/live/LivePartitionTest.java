@@ -47,7 +47,9 @@ class LivePartitionTest {
         .set(
             "options",
             Json.MAPPER.valueToTree(databases.getServer().getStoreOptions(databaseName)));
-    definition.withObject("/sources/stock/store").set("options", Json.MAPPER.valueToTree(databases.getServer().getStoreOptions("stock")));
+    definition
+        .withObject("/sources/stock/store")
+        .set("options", Json.MAPPER.valueToTree(databases.getServer().getStoreOptions("stock")));
     cluster = new LiveCluster(databases, LocalFederation.start(definition, List.of(), 1));
     cluster.waitUntilState("east", "streaming");
     cluster.waitUntilState("stock", "streaming");
@@ -104,7 +106,9 @@ class LivePartitionTest {
         () ->
             cluster
                 .databases()
-                .queryStrings("postgres", "SELECT database FROM pg_replication_slots WHERE database <> 'stock'")
+                .queryStrings(
+                    "postgres",
+                    "SELECT database FROM pg_replication_slots WHERE database <> 'stock'")
                 .equals(List.of("moved")));
     cluster.waitUntilState("east", "streaming");
   }
