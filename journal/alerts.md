@@ -49,3 +49,15 @@ A mediator is *standby*, or holds the *lease*. A standby that sees the same chec
 Testing 40,000 searches twice on 2,000 changes/s would be 160 million evaluations a second. A search is filed under the values of one of its equalities, and is tested only if a field that it reads has changed. Of several equalities, the one whose values have the fewest searches so far is chosen, which needs no statistics. A search without one is a candidate for every change of its fields.
 
 Each reader of the feed has its own poll of the log. One shared reader for each mediator would pay only with many subscribers, and those are expected to use alerts, whose streams do share one poll.
+
+## Measurements
+
+`benchmarks/alerts.py`: 4,000 streams and 40,000 searches whose values come from stored dossiers, beside `docfed bench`, on 32 cores at a load average of 30 to 50 from other work. Single runs.
+
+| Build | Searches | Changes/s | Alerts for each change | p50 | p99 |
+|---|---|--:|--:|--:|--:|
+| Candidates by term and changed field | a quarter on a commodity code alone | 600 | 43 | 21 s | 27 s |
+| + test the changed rows first, decode a document once, one read for each wake-up | the same | 600 | 47 | 1.2 s | 2.9 s |
+| the same | those also name a carrier and an origin | 2,000 | 18 | 35 s | 42 s |
+
+My first guess was that few searches would be candidates. With skewed values a change has thousands, and each decoded the document's items again. In the last row the evaluator's one thread was saturated, and two thirds of its samples went through the candidates, so those are now grouped by the fields that they read. Evaluating documents on several threads was not tried.

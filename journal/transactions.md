@@ -17,8 +17,22 @@ A SQL statement is divided into its clauses and joined to two queries: one selec
 | The key of a statement | A setting that the next write consumes | A lasting one would turn a repeated statement into a silent no-op |
 | One document | An amendment that expects the version it was computed from | The path for several would exclude live sources |
 | Several documents at a live source | Refused | A prepared transaction, its ledger entry and its echo each name one document |
-| Conflicts | Repeat everything, for 10 s | Leases of 10,000 documents would stall their other amendments. The cost is that a large statement can lose against a document that changes many times a second |
+| Conflicts | Repeat the query, and compute and prepare only the documents that have changed, for 10 s | Leases of 10,000 documents would stall their other amendments. Repeating everything starved, see below |
 
 The documents of a transaction share its hash, under which a managed source had recorded a checked move. That record's key now has the document too.
 
 A managed database tries each document by itself, as it does concurrent amendments. So two documents cannot exchange a unique value in one statement.
+
+## Measurements
+
+`UPDATE` of about 10,000 of 300,000 dossiers in all ports through psql, with 40,000 saved searches, on 32 cores at a load average of 40 to 80 from other work.
+
+| Beside | Conflicts | Statement | Searches' worst second |
+|---|---|---|---|
+| nothing | | 1.0 to 2.2 s, five runs | |
+| 1,500 searches and 150 amendments a second | repeat everything | 3.7 s, and 409 after 13 attempts | 684 ms |
+| the same | repeat the changed documents | 2.5 to 5.4 s, all five committed | 326 to 1,196 ms |
+
+Both targets are missed: 2 s, and no stalled search. A set of 10,000 nearly always has a document that changes several times a second, so only an attempt that is shorter than that interval passes. Keeping the earlier prepares is safe because the mediator reads the log between the two snapshots, and discards all of them at a fence. The slowest searches wait in the mediator, where its view applies the commit, and for the log and the sources. That stall was not profiled.
+
+The first attempt reads each document with calls of its own. One fetch for each shard would make it about as fast as the query, which takes 16 ms when warm.

@@ -1,8 +1,8 @@
 package io.docfed.mediator.alert;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import io.docfed.mediator.query.FilterCompiler;
@@ -34,6 +34,9 @@ final class SearchIndex {
   /** A value that every match of a search has. The field is null for the identity. */
   private record Term(@Nullable Field field, Object value) {}
 
+  /** Every document has this term, under which the searches without an equality are filed. */
+  private static final Term ANY_DOCUMENT = new Term(null, "");
+
   /** A compiled search. Each instance is distinct. */
   static final class Entry {
     final SavedSearch search;
@@ -52,8 +55,10 @@ final class SearchIndex {
 
   private final Federation federation;
   private final Map<String, Entry> entriesById = new HashMap<>();
-  private final SetMultimap<Term, Entry> entriesByTerm = HashMultimap.create();
-  private final Set<Entry> entriesWithoutTerms = new HashSet<>();
+
+  /** Grouped by the fields that they read, so that a change skips whole groups. */
+  private final Map<Term, SetMultimap<Set<Field>, Entry>> entriesByTerm = new HashMap<>();
+
   private final Multiset<Field> termFields = HashMultiset.create();
   private final Multiset<Field> readFields = HashMultiset.create();
 
@@ -80,20 +85,21 @@ final class SearchIndex {
     entry.terms =
         listTermChoices(entry.condition)
             .min(Comparator.comparingLong(this::countFiledSearches))
-            .orElse(List.of());
+            .orElse(List.of(ANY_DOCUMENT));
     entriesById.put(search.id(), entry);
     readFields.addAll(entry.fields);
-    if (entry.terms.isEmpty()) {
-      entriesWithoutTerms.add(entry);
-    }
     for (Term term : entry.terms) {
-      entriesByTerm.put(term, entry);
+      entriesByTerm
+          .computeIfAbsent(term, _ -> LinkedHashMultimap.create())
+          .put(entry.fields, entry);
       Optional.ofNullable(term.field()).ifPresent(termFields::add);
     }
   }
 
   private long countFiledSearches(List<Term> terms) {
-    return terms.stream().mapToLong(term -> entriesByTerm.get(term).size() + 1).sum();
+    return terms.stream()
+        .mapToLong(term -> entriesByTerm.getOrDefault(term, ImmutableSetMultimap.of()).size() + 1)
+        .sum();
   }
 
   /** Returns lists of terms, each of which has a term of every match of the condition. */
@@ -128,16 +134,20 @@ final class SearchIndex {
       return;
     }
     entry.fields.forEach(readFields::remove);
-    entriesWithoutTerms.remove(entry);
     for (Term term : entry.terms) {
-      entriesByTerm.remove(term, entry);
+      entriesByTerm.computeIfPresent(
+          term,
+          (_, entries) -> {
+            entries.remove(entry.fields, entry);
+            return entries.isEmpty() ? null : entries;
+          });
       termFields.remove(term.field());
     }
   }
 
   /** Returns the searches that can match one of the versions, and whose result may change. */
   Set<Entry> findCandidates(List<DocumentData> versions, ChangedRows changed) {
-    Set<Term> terms = new HashSet<>();
+    Set<Term> terms = new HashSet<>(Set.of(ANY_DOCUMENT));
     for (DocumentData document : versions) {
       terms.add(new Term(null, document.id()));
       for (Field field : termFields.elementSet()) {
@@ -157,13 +167,20 @@ final class SearchIndex {
       }
     }
     Set<Entry> candidates = new HashSet<>();
-    for (Entry entry :
-        Iterables.concat(
-            entriesWithoutTerms,
-            Iterables.concat(Iterables.transform(terms, entriesByTerm::get)))) {
-      if (changed.mayChangeResult(entry.condition) && changed.changesAny(entry.fields)) {
-        candidates.add(entry);
-      }
+    for (Term term : terms) {
+      entriesByTerm
+          .getOrDefault(term, ImmutableSetMultimap.of())
+          .asMap()
+          .forEach(
+              (fields, entries) -> {
+                if (changed.changesAny(fields)) {
+                  for (Entry entry : entries) {
+                    if (changed.mayChangeResult(entry.condition)) {
+                      candidates.add(entry);
+                    }
+                  }
+                }
+              });
     }
     return candidates;
   }

@@ -84,6 +84,7 @@ public final class TransactionCoordinator {
     private final Principal user;
     private final QueryContext limits;
     private HashCode hash;
+    private @Nullable TransactionWriter writer;
 
     Run(TransactionPlan plan, Principal user, QueryContext limits) {
       this.plan = plan;
@@ -113,7 +114,7 @@ public final class TransactionCoordinator {
             new MemoryReservation(limits.getGovernor()::changeMemory, BYTES_PER_DOCUMENT)) {
           memory.setByteCount(4 * byteCount + (long) BYTES_PER_DOCUMENT * bodies.size());
           parseBodies(bodies, requests);
-          result = runAttempt(requests, head);
+          result = runAttempt(requests, bodies, head);
         } finally {
           for (AmendmentRequest request : requests) {
             request.close();
@@ -178,14 +179,16 @@ public final class TransactionCoordinator {
 
     /** Returns null if another attempt is needed. */
     private PendingAmendment.@Nullable Result runAttempt(
-        List<AmendmentRequest> requests, LogHead head) {
+        List<AmendmentRequest> requests, List<byte[]> bodies, LogHead head) {
       PolicyGuard guard = guards.apply(user);
       requests.forEach(request -> guard.checkOperation(request.operation()));
       AmendmentRequest first = requests.getFirst();
       try {
         if (requests.size() > 1) {
-          return new TransactionAttempt(context, guard, head.snapshot(), limits)
-              .run(requests, plan.epoch);
+          if (writer == null) {
+            writer = new TransactionWriter(context, guard, head.snapshot(), limits);
+          }
+          return writer.runAttempt(requests, bodies, head.snapshot(), plan.epoch);
         }
         // One document takes the path of an amendment, which can also change live sources.
         PendingAmendment.Result result =
@@ -201,6 +204,7 @@ public final class TransactionCoordinator {
                 && (e.getCode() == ErrorCode.VERSION_CONFLICT
                     || e.getCode() == ErrorCode.NOT_FOUND);
         if (isOutdatedRow || e.getCode() == ErrorCode.SNAPSHOT_EXPIRED) {
+          writer = null;
           return null;
         }
         throw e;

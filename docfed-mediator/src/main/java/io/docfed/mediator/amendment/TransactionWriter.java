@@ -5,8 +5,11 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Ordering;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.DocumentWrite;
+import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.commitlog.TransactionRequest;
 import io.docfed.mediator.read.QueryContext;
@@ -24,8 +27,10 @@ import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,8 +41,11 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** One pass of read, prepare and commit for amendments of several documents. */
-final class TransactionAttempt {
+/**
+ * Reads, prepares and commits amendments of several documents. An attempt after a conflict repeats
+ * only the documents that have changed, so that it is short enough to pass between their commits.
+ */
+final class TransactionWriter {
   /** The documents that are read at once. Their calls to one source share messages. */
   private static final int CONCURRENT_DOCUMENTS = 64;
 
@@ -46,12 +54,18 @@ final class TransactionAttempt {
 
   private final CoordinatorContext context;
   private final PolicyGuard guard;
-  private final Snapshot snapshot;
   private final QueryContext limits;
   private final AtomicLong byteCount = new AtomicLong();
   private final Map<Shard, List<DocumentChange>> changesByShard = new ConcurrentHashMap<>();
 
-  TransactionAttempt(
+  /** The writes that are prepared, and valid at {@link #snapshot}. */
+  private final Map<DocumentId, PreparedWrite> writesById = new HashMap<>();
+
+  private Snapshot snapshot;
+
+  private record PreparedWrite(byte[] body, DocumentWrite write) {}
+
+  TransactionWriter(
       CoordinatorContext context, PolicyGuard guard, Snapshot snapshot, QueryContext limits) {
     this.context = context;
     this.guard = guard;
@@ -59,14 +73,62 @@ final class TransactionAttempt {
     this.limits = limits;
   }
 
-  /** Returns null if the log has rejected the commit, because a document has changed meanwhile. */
-  PendingAmendment.@Nullable Result run(List<AmendmentRequest> requests, long epoch) {
-    List<DocumentWrite> writes = mapConcurrently(requests, this::computeWrite);
+  /** A fence, or any other commit that lists no rows, invalidates every prepare before it. */
+  private void advanceTo(Snapshot next) {
+    for (long number = snapshot.number(); number < next.number() && !writesById.isEmpty(); ) {
+      CommitPage page =
+          context
+              .log()
+              .readCommits(null, LogPosition.createUnverified(number), limits.getDeadline());
+      page.listAmendments().forEach(amendment -> writesById.remove(amendment.documentId()));
+      if (!page.commits().stream()
+          .allMatch(
+              commit -> commit instanceof Commit.Transaction || commit instanceof Commit.Capture)) {
+        writesById.clear();
+      }
+      number = page.position().number();
+    }
+    snapshot = next;
+  }
+
+  /**
+   * Returns null if the log has rejected the commit, because a document has changed meanwhile.
+   *
+   * @param bodies the JSON of each request
+   */
+  PendingAmendment.@Nullable Result runAttempt(
+      List<AmendmentRequest> requests, List<byte[]> bodies, Snapshot next, long epoch) {
+    advanceTo(next);
+    changesByShard.clear();
+    byteCount.set(0);
+    List<DocumentWrite> writes = new ArrayList<>();
+    List<Integer> outdatedIndexes = new ArrayList<>();
+    for (int index = 0; index < requests.size(); index++) {
+      PreparedWrite prepared = writesById.get(requests.get(index).id());
+      if (prepared != null && Arrays.equals(prepared.body(), bodies.get(index))) {
+        writes.add(prepared.write());
+        prepared
+            .write()
+            .parts()
+            .forEach(part -> byteCount.addAndGet(((ChangePart.Inline) part).bytes().length));
+      } else {
+        outdatedIndexes.add(index);
+      }
+    }
+    List<PreparedWrite> computed =
+        mapConcurrently(
+            outdatedIndexes,
+            index -> new PreparedWrite(bodies.get(index), computeWrite(requests.get(index))));
     // The rows are held decoded, encoded, and in the message to the log.
     long heapBytes = 6 * byteCount.get();
     limits.getGovernor().reserveMemory(heapBytes);
     try {
       var _ = mapConcurrently(List.copyOf(changesByShard.entrySet()), this::prepareShard);
+      for (PreparedWrite prepared : computed) {
+        writesById.put(prepared.write().documentId(), prepared);
+        writes.add(prepared.write());
+      }
+      writes.sort(Comparator.comparing(DocumentWrite::documentId));
       limits.getDeadline().check();
       return commitWrites(new TransactionRequest(snapshot.number(), epoch, writes));
     } finally {
