@@ -100,8 +100,9 @@ Under `docfed bench`, every change stalled all searches for about 1.6 s. The clu
 | before | 1,602, 1,735 | 1,601, 2,014 | 1,526, 1,667 | not measured |
 | the next runtime keeps the connections and the statistics | 884, 980 | 963, 1,334 | 1,283, 1,420 | 416, 509 |
 | and the nodes parse the proposal before its activation | 505, 667 | 294, 492 | 893, 1,228 | 162, 313 |
+| and the two waits below are gone, on a new cluster with a usual p99 of 12 to 21 ms | 198, 262 | 137, 257 | 493, 578 | 138, 186 |
 
-Connections and statistics were not measured apart. A call now carries its own version, so two runtimes can share a connection. Timestamps in the last run showed what remained. A view thread slept through its stop for up to 120 ms, and a mediator waited about 200 ms for the slowest view node. Both are fixed, and their gain is not in the table. An added field still reopens its source's store and each slice of a view over `*`, for about a second, while the searches fall back to those same sources. That needs a store that takes a field in place, which was not built.
+Connections and statistics were not measured apart. A call now carries its own version, so two runtimes can share a connection. Timestamps in the third run showed what remained. A view thread slept through its stop for up to 120 ms, and a mediator waited about 200 ms for the slowest view node. The machine's load differed between the runs, and the last also has other changes to the searches' speed, so the steps' gains are rough. The target of twice the usual p99 is still missed. An added field still reopens its source's store and each slice of a view over `*`, for about a second, while the searches fall back to those same sources. That needs a store that takes a field in place, which was not built.
 
 ## The size of the code
 

@@ -95,3 +95,16 @@ A member is moved like a replica, but its promotion is the log's [own change of 
 - A backup ran across a move, and a member of the log moved afterwards. `restore --all` brought back the earlier members. `cluster status --wait` then waited for the later member, which it had read before the log answered; it now follows the placement.
 - The first replacement of a dead mediator never ended. Its learner was added to its own topology twice, and exited. No run had added a mediator through the controller before, so `cluster join` with that role failed too.
 - After all members of the log had moved, a machine that was reinstalled from its plan never rejoined. An agent or a command that cannot reach the log now asks up to four other agents. Only one that has just read the log answers, so two outdated machines cannot mislead each other.
+
+## A rolling upgrade
+
+The cluster of the [splits' measurements](shard-splits.md#measurements) was upgraded from a build with feature level 1 to one with level 2, under `docfed bench` at 60 searches a second. The level rose by itself, and a shard was split afterwards. One run each, with a usual p99 of about 30 ms.
+
+| Build | Length | Failed searches | p99 | Slowest |
+|---|--:|--:|--:|--:|
+| first | 117 s | 4 of 7,265 | 1,703 ms | 4.1 s |
+| a starting mediator holds its first requests, and restarts after its machine's other nodes | 100 s | 0 of 6,216 | 938 ms | 1.8 s |
+
+The failures were refusals by a mediator that listened before it had read the definition. The p99 still misses its target. All hosts share four cores here, and the driver sends to a mediator that is still warming up. It was not repeated on separate machines.
+
+Adding a replica of a 16 MB shard to that cluster gave a p99 of 19 ms, against 12 to 21 ms around it, and 84 ms at most.

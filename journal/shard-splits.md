@@ -76,7 +76,8 @@ Three hosts as loopback addresses with TLS, 22 processes on four cores of a busy
 |---|--:|--:|--:|--:|
 | none | 87 s | 4 ms | 24 ms | 73 ms |
 | split of the tariff, about 200 MB with 2 replicas | 50 s | 15 ms | 835 ms | 1,365 ms |
-| rollover and then a split of one half, unaided, with an import every 2 s, after connections and statistics were [kept](cluster-definition.md#a-shorter-switch) | 60 s | 15 ms | 239 ms | 438 ms |
+| the same split on a new cluster, with the [shorter switch](cluster-definition.md#a-shorter-switch), and a usual p99 of 18 ms | 42 s | 11 ms | 183 ms | 634 ms |
+| rollover and then a split of one half, unaided, with an import every 2 s, with most of that switch | 60 s | 15 ms | 239 ms | 438 ms |
 | none, with those imports | 38 s | 6 ms | 71 ms | 121 ms |
 
 So the target of twice the usual p99 is missed here. The four learners start and build their stores on the cores that serve the searches, and the version gives each mediator a new runtime. Each learner has the parent export its half, so a shard with r replicas is read r times. Copying one replica of each child, and then its files, would read it once, and was not built. Larger shards and rates were not measured.
