@@ -42,4 +42,4 @@ A kill took 676 ms. All 33 sources' polls fail at once then, and the probable ca
 
 With that change, five members, 150 searches a second and a load average of 130, two kills of the leader had a successor after 125 and 165 ms. The worst second's p99 was 247 ms, with no miss, but seconds without a fault reached 233 ms. The same run erased one member while another stayed dead, and then returned to three members.
 
-In one earlier run with three members, at a load average of 90, a kill held searches for 4.9 s over five terms: a new leader did not hear from its follower in time. A stalled disk or starvation is the probable cause, and was not established. Since then, a member that has granted its vote leaves that election to Raft's timers.
+In one earlier run with three members, at a load average of 90, a kill held searches for 4.9 s over five terms: a new leader did not hear from its follower in time. A stalled disk or starvation is the probable cause, and was not established. Since then, a member that has granted its vote leaves that election to Raft's timers. [One later kill in 16](tail-latency.md#an-election-that-takes-two-terms) still needed a second term.

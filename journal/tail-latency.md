@@ -2,15 +2,36 @@
 
 ## Method
 
-`benchmarks/tail-latency.py` runs the main job at 1,500 searches/s, and injects each fault on a schedule. All nodes and the driver shared 32 cores. **Every figure is one run, on a contended host:** the virtual CPUs waited for it for 5 to 7% of their run time with 2 million dossiers, and for 28% with 30 million. [The manual](../docs/performance.md#faults-floods-and-imports) has the current figures. A first attempt lost its output to a pipe's buffer and a timeout.
+`benchmarks/tail-latency.py` runs the main job at 1,500 searches/s, and injects each fault on a schedule. All nodes and the driver shared 32 cores. **Every figure is one run, and all but the last were on a contended host:** the virtual CPUs waited for it for 5 to 7% of their run time with 2 million dossiers, and for 28% with 30 million. [The manual](../docs/performance.md#faults-floods-and-imports) has the current figures. A first attempt lost its output to a pipe's buffer and a timeout.
 
 ## What the measurements said
 
-- **Faults of the log, a view node or a source were already within the target,** with a worst second of 75 ms. I had expected to work on them. The stall of 4.9 s after [a kill of the leader](log-failover.md#in-a-cluster) did not recur, in one kill and one pause. Its cause is still unknown.
+- **Faults of the log, a view node or a source were already within the target,** with a worst second of 75 ms. I had expected to work on them. The stall of 4.9 s after [a kill of the leader](log-failover.md#in-a-cluster) did not recur, but see [below](#an-election-that-takes-two-terms).
 - **A mediator's own requests are lost with it.** A kill disconnected 39 searches, and a pause held its requests for as long as it lasted. No other node can answer them. I made the driver resend them, as a load balancer can, and took that out again: its tests define a lost connection as a miss, and the product would have gained nothing.
-- **The restarted mediator had a second with a p99 of 795 ms.** The driver reconnected while its health check still failed, which a balancer would not. `--least-busy` now checks it.
+- **The restarted mediator had a second with a p99 of 795 ms.** The driver reconnected while its health check still failed, which a balancer would not. `--least-busy` now checks it, and the worst of the 40 s after a restart then had 19 ms.
 - **A flood of amendments** raised the searches' p99 from 10 to 180 ms at 10,000/s, of which 3,900/s committed. See [admission](admission.md#a-flood-of-amendments).
 - **An amendment costs about 3.5 ms** at 2,000/s: 2.2 in the sources, 1.2 in the mediator with its views, and 0.15 in the log. The first burst after a start is much slower than the second (the searches' p99 was 151 against 25 ms), probably while that code is compiled.
+
+## Before and after
+
+2 million dossiers and the default 37 nodes, one run each, in the same order of 15 s periods. The later commit also has other work on the search path, and its host was quiet, so **no difference here is one change's own gain.**
+
+| | ead4c818 | dbf85971 |
+|---|---|---|
+| the main job: p99, and the sources' CPU ms a search | 10, 1.25 | 10, 1.12 |
+| 100 imported dossiers a second: the same | 27, 2.12 | 27, 2.10 |
+| the first burst of 2,000 amendments/s: p99 of searches, of amendments | 151, 296 | 31, 64 |
+| the second: the same, and the sources' CPU | 25, 51; 3.92 | 17, 46; 3.67 |
+| 60 s more | | 15, 43; 2.84 |
+| 10,000 offered: the searches' p50 and p99; committed a second | 11.8, 180; 3,900 | 11.3, 135; 4,000 |
+
+Lazy merges did nothing visible for small imports, so their cost is the staging of a segment and not its merge. The amendments' limit helped little on 32 cores: it tolerates 10 ms above twice the usual turn, and the searches' median stayed at about that. A smaller tolerance is untried.
+
+## An election that takes two terms
+
+In 16 kills of the leader, with 37 nodes on 4 cores, the worst second's p99 was 49 to 160 ms, and once 1,581 ms. That election skipped a term, and took 1.4 s. The probable cause, from reading the code, is a split vote: `SentPreVote` breaks the tie only if a member has sent its own pre-vote before it receives the other's. One that grants the other's first, and sends its own just afterwards, is granted too. Only Raft's vote timer then ends the term. Several such terms would explain the earlier 4.9 s.
+
+Untried: a member that has granted a pre-vote sends none for that term for 100 ms, decided under one lock with the tie-break.
 
 ## The cost of a commit
 
