@@ -246,6 +246,20 @@ class LiveStreamTest {
     }
   }
 
+  @Test
+  void keepsTheDoubleAndTheDecimalOfOneFractionalKeyApart() {
+    try (LiveOrders source = LiveOrders.loadFlat(server)) {
+      source.configure("", "mapping: {items: {fields: {number: {name: number, unit: 10}}}}");
+      source.load();
+      source.insert(
+          "items",
+          "{_id: 2, id: 2, number: {$numberDecimal: '0.1'}, quantity: 1}, {_id: 3, id: 2, number: 0.1, quantity: 2}");
+      assertThat(source.readMirror()).endsWith("2|20", "2|invalid|2", "2|1|1");
+      source.delete("items", 3);
+      assertThat(source.readMirror()).endsWith("2|20", "2|1|1");
+    }
+  }
+
   /** Both images together, or one with the update's description, exceed an event's limit. */
   @Test
   void followsDocumentsOfTheLargestSize() {
