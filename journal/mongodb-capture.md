@@ -35,7 +35,7 @@ A stream starts with a write that a majority confirms, at time T. It reads the c
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| A barrier | a write to docfed's own collection, with `w: 1`. It is delivered 5 to 18 ms later on three idle members; `j: true` changed nothing | A linearizable read needs no write privilege, but its no-op is no event. It shows only in an empty batch's token, after `maxTimeMS`, and gives no position that the server verifies |
+| A barrier | a write to docfed's own collection, with `w: 1`. It has 359 bytes in the oplog, and is delivered 5 to 18 ms later on three idle members; `j: true` changed nothing | A linearizable read needs no write privilege, but its no-op is no event. It shows only in an empty batch's token, after `maxTimeMS`, and gives no position that the server verifies. It was not tried |
 | The proof of continuity | the last event's token, at most 250 ms old | A time, or an empty batch's token: a restored copy of the files accepts both, with the same UUIDs. Reading the position's entry in `local.oplog.rs` needs a privilege that shows every database's data |
 | The cursor | `aggregate` and `getMore` as plain commands | The driver's change stream resumes by itself from an empty batch's token, also on a restored server |
 | A transaction's end | the next event. After 20 ms without one, capture writes an empty barrier | An empty batch or a short one: nothing documents that it cannot fall within a transaction. Waiting for the regular barrier delays a single transaction by up to 250 ms |
@@ -47,7 +47,7 @@ A stream starts with a write that a majority confirms, at time T. It reads the c
 | Pre-images | the owner enables them | If docfed did, it would need `collMod`, and `source release` could not know whether others rely on them |
 | Sharded clusters | refused | A barrier on one shard bounds no other shard's writes without the router's merge, and none of that was tested |
 
-## What went wrong
+## Mistakes and traps
 
 - The first position kept only a token's `_data`. The server then reports "the resume token was not found" for every document key with a 64-bit integer, because the type is in `_typeBits`. Every restart would have resynchronized.
 - With one document outside the view and 220 inserts a second, the benchmark's source committed nothing for the minute until it was interrupted. Each new header was read again for its items, and each round trip brought further headers. A nested header's event now says that it includes its items. The same benchmark then showed an update after 48 ms at the median.

@@ -65,12 +65,17 @@ record LiveCluster(OrderDatabases databases, LocalFederation federation) impleme
     return getClient().sendQuery(createCurrentQuery(sql));
   }
 
-  JsonNode fetchStatus(String source) {
-    return getClient()
+  static List<JsonNode> listStatuses(ApiClient client) {
+    return client
         .sendGet("/v1/cluster")
         .requireSuccess()
         .path("live_sources")
         .valueStream()
+        .toList();
+  }
+
+  JsonNode fetchStatus(String source) {
+    return listStatuses(getClient()).stream()
         .filter(status -> status.path("source").asText().equals(source))
         .findFirst()
         .orElseGet(Json::createObject);

@@ -91,8 +91,9 @@ class LiveMongoTest {
       owners.forEach(MongoOwner::createCollections);
       try {
         owners.forEach(owner -> tasks.add(executor.submit(() -> writeOrders(owner))));
-        cluster.runUp().requireSuccess();
+        cluster.runUp("--no-warm-up").requireSuccess();
         client = cluster.createClient(0);
+        client.waitUntilViewsAreBuilt();
         tasks.add(executor.submit(this::checkAnswers));
         injectFaults(cluster);
       } finally {
@@ -109,7 +110,9 @@ class LiveMongoTest {
   private void injectFaults(ProcessCluster cluster) throws Exception {
     waitUntilProgress();
     List<String> captureNodes =
-        listStatuses().stream().map(status -> status.path("node").asText()).toList();
+        LiveCluster.listStatuses(client).stream()
+            .map(status -> status.path("node").asText())
+            .toList();
     cluster.killNodes(captureNodes);
     for (String node : captureNodes) {
       cluster.runCommand("cluster", "start", node).requireSuccess();
@@ -171,15 +174,6 @@ class LiveMongoTest {
         .sendGet("/v1/documents/orders/" + owner.firstId() + "/history")
         .requireSuccess()
         .toString();
-  }
-
-  private List<JsonNode> listStatuses() {
-    return client
-        .sendGet("/v1/cluster")
-        .requireSuccess()
-        .path("live_sources")
-        .valueStream()
-        .toList();
   }
 
   private void waitUntilProgress() {

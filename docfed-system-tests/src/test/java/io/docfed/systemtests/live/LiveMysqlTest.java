@@ -140,7 +140,9 @@ class LiveMysqlTest {
       throws Exception {
     waitUntilProgress(client);
     List<String> captureNodes =
-        listStatuses(client).stream().map(status -> status.path("node").asText()).toList();
+        LiveCluster.listStatuses(client).stream()
+            .map(status -> status.path("node").asText())
+            .toList();
     cluster.killNodes(captureNodes);
     owners.forEach(owner -> owner.server().execute("mysql", "FLUSH BINARY LOGS"));
     for (String node : captureNodes) {
@@ -162,20 +164,11 @@ class LiveMysqlTest {
     waitUntilProgress(client);
   }
 
-  private static List<JsonNode> listStatuses(ApiClient client) {
-    return client
-        .sendGet("/v1/cluster")
-        .requireSuccess()
-        .path("live_sources")
-        .valueStream()
-        .toList();
-  }
-
   private void waitUntilProgress(ApiClient client) {
     Polling.waitUntil(
         "the sources stream",
         () ->
-            listStatuses(client).stream()
+            LiveCluster.listStatuses(client).stream()
                 .allMatch(status -> status.path("state").asText().equals("streaming")));
     Map<Integer, Long> revisions = Map.copyOf(acknowledgedRevisions);
     long answers = answerCount.get() + 30;
