@@ -50,7 +50,9 @@ What cannot be proven resynchronizes: a `TRUNCATE`, the removal of a header whos
 
 `JoinResolverTest` runs 300 seeds with four keys, owner's writes between all reads, lag and restarts, and compares the mirror with the join at every commit. It caught each of four injected defects: no omitted commits, no undo of a new key, no undo of an old key, and trusting a looked-up item that changes later.
 
-Known weakness: an owner who updates identities and then those documents' items without pause can postpone commits, which makes the source stale and not wrong.
+One run on 4 busy cores had 1,000,000 headers and 2,000,000 items. `cluster up`, with the first load, took 29 s. At 1,000 transactions a second, each with two updates and a new document, six samples of the lag were 91 to 343 ms. An update of 800,000 items exceeded the 256 MiB for held entries, and appeared after 43 s by a resynchronization. The item count and sum equalled the database's after both.
+
+Two weaknesses make the source stale, though never wrong. An owner who updates identities and then those documents' items without pause can postpone commits. And the backlog that builds up while a resynchronization commits can exceed the limit again; the node then needs a larger heap. Neither was observed.
 
 ## Amendments of a live source
 
