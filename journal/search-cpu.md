@@ -133,6 +133,8 @@ A source also refuses a heavy subquery that would wait for a third of its remain
 
 The targets were again 0.75 ms a search at 7,000/s, and 14,000 searches/s, on 16 cores. **Both were missed.** [The manual](../docs/performance.md#3-million-dossiers-on-16-cores) has the comparison with c32f41a6: 1.25 to 1.31 ms against 1.44 to 1.49, and a p99 of 16 to 27 ms against 68 to 107. The third round had reached 1.36 to 1.46 on another host. In each build, the step from 5,500 to 7,000/s was slow for up to three seconds of the warm-up, with misses in two of the old build's runs and one of the new one's.
 
+The highest rate stayed unresolved: the script kept only the last rate's result, which lost the step at 10,000/s. The comparison was not repeated at 30 million dossiers, or with OpenSearch.
+
 ### Pairing mediators
 
 Equal runs differ by 5 to 10%, which hides most single changes. So variants ran as the four mediators of one cluster on 32 cores, and shared the traffic round-robin. Each was configured as for 16 cores, was offered 5,500 searches/s, and followed 700 amendments/s. Their threads' CPU time over the same 20 s is in ms a second. The driver was saturated, so requests came in bursts, and in the first two runs some were never sent. Compare only within a run; each is one run.
