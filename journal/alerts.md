@@ -42,6 +42,8 @@ A mediator is *standby*, or holds the *lease*. A standby that sees the same chec
 - **A6** What cannot be evaluated causes a `resynchronize`. One that is due to all users waits in the checkpoint, and is sent at most every 10 s.
 - **A7** The accounts are read after the searches, so an owner that they lack has been deleted.
 
+A review by someone else found that a policy which changed between an owner's first search and its first evaluation caused no `resynchronize`. A search now records the policy under which it was saved. The review also found that each new evaluator reported an invalid search under a new key.
+
 `AlertSimulationTest` runs the real evaluator, saver and inbox over 300 seeds, with three evaluators, skewed clocks, crashes, pauses at every call, and lost and late repeated writes. It catches two injected defects: an ignored guard, and a stale read of the edits. It does not simulate the log's disks or a deposed leader's reads, for which the log's own simulation and the client's minimum index stand.
 
 ## Matching

@@ -91,6 +91,7 @@ final class ActiveSearches {
       SavedSearch search = SavedSearch.decode(value);
       OwnerState state =
           ownersByKey.computeIfAbsent(search.owner().getKey(), _ -> new OwnerState(search.owner()));
+      inboxes.initializePolicy(search.owner().getKey(), search.policyHash());
       searchesByKey.put(key, search);
       state.searchesByKey.put(key, search);
       if (!updatePolicy(state, position, deadline)) {

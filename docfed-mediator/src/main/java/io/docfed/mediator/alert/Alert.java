@@ -40,6 +40,10 @@ public record Alert(
 
   /** Returns a text that is equal for two deliveries of one alert, and differs for all others. */
   public String getKey() {
+    if (event == Event.ERROR && documentId == null) {
+      // Each new evaluator finds the search invalid again.
+      return "%s/error/%08x".formatted(searchId, reason.hashCode());
+    }
     return "%s/%d/%s/%s"
         .formatted(
             searchId,

@@ -38,6 +38,13 @@ final class InboxWriter {
                     AlertRecords.InboxHead.decode(value)));
   }
 
+  /** The policy may change between an owner's first search and its first evaluation. */
+  void initializePolicy(String ownerKey, long policyHash) {
+    if (!heads.containsKey(ownerKey)) {
+      var _ = setPolicy(ownerKey, policyHash);
+    }
+  }
+
   /** Returns whether the owner's searches were last evaluated under another policy. */
   boolean setPolicy(String ownerKey, long policyHash) {
     AlertRecords.InboxHead head = getHead(ownerKey);
@@ -46,7 +53,7 @@ final class InboxWriter {
     }
     heads.put(ownerKey, new AlertRecords.InboxHead(head.lastSequence(), policyHash));
     changedOwnerKeys.add(ownerKey);
-    return !head.equals(AlertRecords.InboxHead.EMPTY);
+    return true;
   }
 
   private AlertRecords.InboxHead getHead(String ownerKey) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import io.docfed.commitlog.RecordStore;
 import io.docfed.mediator.access.AccessPolicy;
+import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
 import io.docfed.mediator.query.QueryRequest;
 import io.docfed.model.Deadline;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -84,6 +86,19 @@ class AlertSimulationTest {
         .isEqualTo(new Inbox.Position(51, 51));
   }
 
+  @Test
+  void ownerIsToldOfAPolicyChangeBeforeTheFirstEvaluation() {
+    Simulation simulation = new Simulation(1, Defect.NONE);
+    simulation.hasFaults = false;
+    simulation.saveSearch();
+    simulation.policy = new AccessPolicy("total > 1", Set.of());
+    simulation.finishEvaluation(() -> {});
+    Inbox inbox = new Inbox(simulation, simulation.listOwners().getFirst(), simulation.policy);
+    assertThat(inbox.readPage(Inbox.Position.START, 9, DEADLINE).deliveries())
+        .map(delivery -> delivery.alert().reason())
+        .containsExactly("your policy has changed");
+  }
+
   private static final class Simulation implements RecordStore, Owner.Directory {
     final int seed;
     final Defect defect;
@@ -96,6 +111,7 @@ class AlertSimulationTest {
     final Map<Owner, List<Inbox.Delivery>> deliveriesByOwner = new HashMap<>();
     final SavedSearches searches = new SavedSearches(this, this::generateId);
     final Supplier<SearchMatcher> matcherFactory = EveryCommitMatcher::new;
+    AccessPolicy policy = AccessPolicy.UNRESTRICTED;
     boolean hasFaults = true;
     long headNumber;
     long nowMillis = 100_000;
@@ -190,7 +206,7 @@ class AlertSimulationTest {
           new SavedSearch(
               generateId(),
               pickOwner(),
-              Role.ANALYST,
+              new Principal("", Role.ANALYST, policy),
               "",
               QueryRequest.of(""),
               headNumber,
@@ -304,7 +320,7 @@ class AlertSimulationTest {
 
     @Override
     public AccessPolicy findPolicy(Owner owner, Role role) {
-      return AccessPolicy.UNRESTRICTED;
+      return policy;
     }
 
     private final class EveryCommitMatcher implements SearchMatcher {

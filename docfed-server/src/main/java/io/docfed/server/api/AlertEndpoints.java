@@ -130,7 +130,7 @@ public final class AlertEndpoints {
         new SavedSearch(
             generateId(),
             findOwner(exchange),
-            user.role(),
+            user,
             name,
             query,
             readSnapshot(deadline),
