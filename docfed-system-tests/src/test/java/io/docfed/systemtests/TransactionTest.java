@@ -159,6 +159,28 @@ class TransactionTest {
   }
 
   @Test
+  void insertRefusesSurplusColumns() throws SQLException {
+    try (Connection connection = connect()) {
+      assertRefused(connection, "INSERT INTO orders (id, region, total) SELECT 50, 'N', 1, 2", "42601", "its query has 4");
+    }
+  }
+
+  @Test
+  void timesAreStoredInUtcWhateverTheSessionsZone() throws SQLException {
+    try (Connection connection = connect()) {
+      execute(connection, "SET TimeZone = 'Asia/Tokyo'");
+      String instant = "timestamptz '2027-01-02 12:00+09'";
+      assertThat(
+              query(
+                  connection,
+                  "INSERT INTO orders (id, region, total, placed_at) VALUES (60, 'N', 1, %s), (61, 'N', 1, timestamp '2027-01-02 03:00'), (62, 'N', 1, '2027-01-02 12:00+09') RETURNING placed_at".formatted(instant)))
+          .hasSize(3)
+          .containsOnly("2027-01-02 03:00:00");
+      assertThat(query(connection, "UPDATE orders SET placed_at = now() WHERE id IN (60, 61) RETURNING placed_at = now()")).containsExactly("t", "t");
+    }
+  }
+
+  @Test
   void refusalOfOneDocumentChangesNone() throws Exception {
     try (Connection connection = connect()) {
       insertOrders(connection, 100, 4);

@@ -25,6 +25,7 @@ final class WriteParser {
   private final TokenReader tokens;
   private final Set<String> assignedNames = new HashSet<>();
   private String alias = "";
+  private @Nullable String inputSql;
 
   private WriteParser(String sql, Schema schema) {
     this.schema = schema;
@@ -60,6 +61,7 @@ final class WriteParser {
                     parser.formatFrom(),
                     parser.formatIdentity(),
                     parameterCount + 1),
+        parser.inputSql,
         rowsParameterCount,
         parameterCount);
   }
@@ -132,8 +134,9 @@ final class WriteParser {
     List<String> names = tokens.readNames(",");
     tokens.expect(")");
     List<DataType> types = names.stream().map(this::assignColumn).toList();
-    String input =
-        tokens.accept("values") ? parseValues(types) : tokens.readTextBefore("returning");
+    boolean hasValues = tokens.accept("values");
+ String input = hasValues ? parseValues(types) : tokens.readTextBefore("returning");
+ inputSql = hasValues ? null : input;
     if (tokens.accept("on", "conflict")) {
       throw PostgresException.createUnsupported("ON CONFLICT");
     }
@@ -200,7 +203,10 @@ final class WriteParser {
     if (Ascii.equalsIgnoreCase(expression, "default")) {
       throw PostgresException.createUnsupported("DEFAULT; omit the column, or give NULL");
     }
-    return "CAST((%s) AS %s)".formatted(expression, formatType(type));
+    // A field's times are in UTC, but a direct cast of a timestamptz gives the session's local time.
+    // Its text has the offset, which the cast of a text applies.
+    boolean hasTimes = (type.isArray() ? type.elementType() : type).isTimestamp();
+    return (hasTimes ? "CAST(CAST(COALESCE((%1$s), CAST(NULL AS %2$s)) AS text) AS %2$s)" : "CAST((%s) AS %s)").formatted(expression, formatType(type));
   }
 
   private static String formatType(DataType type) {

@@ -1,5 +1,6 @@
 package io.docfed.server.postgres;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.LogIndex;
@@ -86,6 +87,9 @@ final class WriteRunner {
               oids.subList(0, statement.rowsParameterCount()),
               user,
               timeoutMillis);
+      if (statement.inputSql() != null) {
+        checkColumnCount(queries.prepare(statement.inputSql(), oids, user, timeoutMillis), rows);
+      }
       Collections.copy(oids, Lists.transform(rows.wireTypes(), PostgresType::getOid));
       PreparedStatement returning =
           statement.returningSql() == null
@@ -104,6 +108,15 @@ final class WriteRunner {
       throw new PostgresException(
           PostgresException.getSqlState(e),
           e.getMessage().replaceFirst("^line \\d+, column \\d+: ", ""));
+    }
+  }
+
+  /** The aliases of a derived table may be fewer than its columns, which would drop the others. */
+  private static void checkColumnCount(PreparedStatement input, PreparedStatement rows) {
+    int valueCount = requireNonNull(input.columns()).size();
+    int columnCount = requireNonNull(rows.columns()).size();
+    if (valueCount != columnCount) {
+      throw new PostgresException(PostgresException.SYNTAX_ERROR, "INSERT has %d columns, but its query has %d".formatted(columnCount, valueCount));
     }
   }
 

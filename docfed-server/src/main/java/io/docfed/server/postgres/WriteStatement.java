@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param rowsSql selects a row for each document. That of an UPDATE or a DELETE begins with the id
  *     and the version, and all other columns are new values under their fields' names
  * @param returningSql takes the changed ids as one more parameter, or is null without RETURNING
+ * @param inputSql the query of an INSERT, or null
  */
 record WriteStatement(
     Kind kind,
     String sql,
     String rowsSql,
     @Nullable String returningSql,
-    int rowsParameterCount,
+    @Nullable String inputSql, int rowsParameterCount,
     int parameterCount) {
   enum Kind {
     INSERT,
