@@ -52,6 +52,9 @@ public final class Inbox {
     }
   }
 
+  private static final String OVERFLOW_REASON =
+      "only the last " + AlertRecords.INBOX_CAPACITY + " alerts are kept";
+
   private final RecordStore records;
   private final String ownerKey;
   private final AccessPolicy policy;
@@ -99,16 +102,18 @@ public final class Inbox {
     if (!isContinuous) {
       deliveries.add(createNotice(position, "the cluster was restored from a backup"));
     }
+    if (stored.isEmpty() && position.sequence() < lastSequence) {
+      // Alerts that are not published yet have replaced all the remaining ones.
+      position = new Position(lastSequence, 0);
+      deliveries.add(createNotice(position, OVERFLOW_REASON));
+    }
     long policyHash = AlertRecords.hashPolicy(policy);
     boolean isWithholding = false;
     for (Map.Entry<Long, AlertRecords.StoredAlert> entry :
         Iterables.limit(stored.entrySet(), limit)) {
       Alert alert = entry.getValue().alert();
       if (entry.getKey() != position.sequence() + 1) {
-        deliveries.add(
-            createNotice(
-                new Position(entry.getKey() - 1, 0),
-                "only the last " + AlertRecords.INBOX_CAPACITY + " alerts are kept"));
+        deliveries.add(createNotice(new Position(entry.getKey() - 1, 0), OVERFLOW_REASON));
       }
       position = new Position(entry.getKey(), alert.snapshot());
       boolean isVisible =
