@@ -161,7 +161,11 @@ class TransactionTest {
   @Test
   void insertRefusesSurplusColumns() throws SQLException {
     try (Connection connection = connect()) {
-      assertRefused(connection, "INSERT INTO orders (id, region, total) SELECT 50, 'N', 1, 2", "42601", "its query has 4");
+      assertRefused(
+          connection,
+          "INSERT INTO orders (id, region, total) SELECT 50, 'N', 1, 2",
+          "42601",
+          "its query has 4");
     }
   }
 
@@ -173,10 +177,58 @@ class TransactionTest {
       assertThat(
               query(
                   connection,
-                  "INSERT INTO orders (id, region, total, placed_at) VALUES (60, 'N', 1, %s), (61, 'N', 1, timestamp '2027-01-02 03:00'), (62, 'N', 1, '2027-01-02 12:00+09') RETURNING placed_at".formatted(instant)))
+                  "INSERT INTO orders (id, region, total, placed_at) VALUES (60, 'N', 1, %s), (61, 'N', 1, timestamp '2027-01-02 03:00'), (62, 'N', 1, '2027-01-02 12:00+09') RETURNING placed_at"
+                      .formatted(instant)))
           .hasSize(3)
           .containsOnly("2027-01-02 03:00:00");
-      assertThat(query(connection, "UPDATE orders SET placed_at = now() WHERE id IN (60, 61) RETURNING placed_at = now()")).containsExactly("t", "t");
+      assertThat(
+              query(
+                  connection,
+                  "UPDATE orders SET placed_at = now() WHERE id IN (60, 61) RETURNING placed_at = now()"))
+          .containsExactly("t", "t");
+    }
+  }
+
+  @Test
+  void databaseTriesAndAppliesTheDocumentsInTheRequestsOrder() throws Exception {
+    postgres.getServer().execute("postgres", "CREATE DATABASE billing");
+    postgres
+        .getServer()
+        .execute(
+            "billing",
+            """
+        CREATE TABLE orders (id bigint PRIMARY KEY, credit int NOT NULL);
+        INSERT INTO orders VALUES (1, 0), (2, 0), (3, 50);
+        CREATE TABLE budget (total int CHECK (total <= 100));
+        INSERT INTO budget VALUES (50);
+        CREATE FUNCTION add_credit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE public.budget SET total = total + NEW.credit - OLD.credit; RETURN NULL; END $$;
+        CREATE TRIGGER add_credit AFTER UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION add_credit()""");
+    ObjectNode definition =
+        (ObjectNode)
+            new YAMLMapper()
+                .readTree(
+                    "{document: orders, identity: {id: BIGINT}, fields: {credit: INTEGER}, sources: {billing: {view: SELECT * FROM orders, store: {type: postgresql}}}}");
+    definition
+        .withObject("/sources/billing/store")
+        .set("options", Json.MAPPER.valueToTree(postgres.getServer().getStoreOptions("billing")));
+    try (LocalFederation billing = LocalFederation.start(definition, List.of(), 1);
+        Connection owner = postgres.getServer().connect("billing")) {
+      String body = "{\"amendment_id\": \"t\", \"type\": \"orders\", \"amendments\": [%s, %s]}";
+      String raises =
+          "{\"id\": 1, \"set\": {\"credit\": 40}}, {\"id\": 2, \"set\": {\"credit\": 40}}";
+      String release = "{\"id\": 3, \"set\": {\"credit\": 0}}";
+      billing
+          .getClient(0)
+          .sendPost("/v1/transactions", body.formatted(raises, release))
+          .requireError(400, "INVALID_REQUEST");
+      billing
+          .getClient(0)
+          .sendPost("/v1/transactions", body.formatted(release, raises))
+          .requireSuccess();
+      Polling.waitUntil(
+          "the database has applied it",
+          () -> query(owner, "SELECT total FROM budget").equals(List.of("80")));
     }
   }
 
@@ -197,9 +249,8 @@ class TransactionTest {
           "INSERT INTO orders (id, region, total) VALUES (104, 'N', 1), (100, 'N', 1)",
           "23505",
           "100");
-      assertThatThrownBy(
-              () -> execute(connection, "UPDATE orders SET total = 1, code = 'same'" + filter))
-          .isInstanceOf(SQLException.class);
+      assertRefused(
+          connection, "UPDATE orders SET total = 1, code = 'same'" + filter, "22023", "code");
       federation.stopSource("south");
       try {
         assertRefused(connection, "UPDATE orders SET total = 1" + filter, "HV00N", "south");

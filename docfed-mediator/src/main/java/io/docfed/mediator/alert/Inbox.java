@@ -102,7 +102,7 @@ public final class Inbox {
     if (!isContinuous) {
       deliveries.add(createNotice(position, "the cluster was restored from a backup"));
     }
-    if (stored.isEmpty() && position.sequence() < lastSequence) {
+    if (previous == null && stored.isEmpty() && position.sequence() < lastSequence) {
       // Alerts that are not published yet have replaced all the remaining ones.
       position = new Position(lastSequence, 0);
       deliveries.add(createNotice(position, OVERFLOW_REASON));

@@ -1,9 +1,12 @@
 package io.docfed.mediator.amendment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Ordering;
+import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitPage;
@@ -23,18 +26,18 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -52,18 +55,21 @@ final class TransactionWriter {
   /** The other amendments of a shard wait for at most this many dry runs. */
   private static final int DOCUMENTS_PER_PREPARE = 128;
 
+  /** Added to the timeout of a dry run of many documents. */
+  private static final Duration TIMEOUT_PER_DOCUMENT = Duration.ofMillis(5);
+
   private final CoordinatorContext context;
   private final PolicyGuard guard;
   private final QueryContext limits;
   private final AtomicLong byteCount = new AtomicLong();
-  private final Map<Shard, List<DocumentChange>> changesByShard = new ConcurrentHashMap<>();
 
   /** The writes that are prepared, and valid at {@link #snapshot}. */
   private final Map<DocumentId, PreparedWrite> writesById = new HashMap<>();
 
   private Snapshot snapshot;
 
-  private record PreparedWrite(byte[] body, DocumentWrite write) {}
+  private record PreparedWrite(
+      byte[] body, DocumentWrite write, Map<Shard, DocumentChange> changesByShard) {}
 
   TransactionWriter(
       CoordinatorContext context, PolicyGuard guard, Snapshot snapshot, QueryContext limits) {
@@ -99,14 +105,13 @@ final class TransactionWriter {
   PendingAmendment.@Nullable Result runAttempt(
       List<AmendmentRequest> requests, List<byte[]> bodies, Snapshot next, long epoch) {
     advanceTo(next);
-    changesByShard.clear();
     byteCount.set(0);
-    List<DocumentWrite> writes = new ArrayList<>();
+    Map<DocumentId, PreparedWrite> currentWrites = new HashMap<>();
     List<Integer> outdatedIndexes = new ArrayList<>();
     for (int index = 0; index < requests.size(); index++) {
       PreparedWrite prepared = writesById.get(requests.get(index).id());
       if (prepared != null && Arrays.equals(prepared.body(), bodies.get(index))) {
-        writes.add(prepared.write());
+        currentWrites.put(prepared.write().documentId(), prepared);
         prepared
             .write()
             .parts()
@@ -117,22 +122,79 @@ final class TransactionWriter {
     }
     List<PreparedWrite> computed =
         mapConcurrently(
-            outdatedIndexes,
-            index -> new PreparedWrite(bodies.get(index), computeWrite(requests.get(index))));
+            outdatedIndexes, index -> computeWrite(requests.get(index), bodies.get(index)));
+    computed.forEach(prepared -> currentWrites.put(prepared.write().documentId(), prepared));
+    // Sources apply the documents in the commit's order, so their dry runs must have the same.
+    List<PreparedWrite> ordered =
+        requests.stream().map(request -> requireNonNull(currentWrites.get(request.id()))).toList();
     // The rows are held decoded, encoded, and in the message to the log.
     long heapBytes = 6 * byteCount.get();
     limits.getGovernor().reserveMemory(heapBytes);
     try {
-      var _ = mapConcurrently(List.copyOf(changesByShard.entrySet()), this::prepareShard);
-      for (PreparedWrite prepared : computed) {
-        writesById.put(prepared.write().documentId(), prepared);
-        writes.add(prepared.write());
+      if (!tryWholeTransaction(ordered)) {
+        return null;
       }
-      writes.sort(Comparator.comparing(DocumentWrite::documentId));
+      var _ = mapConcurrently(groupByShard(computed), this::prepareShard);
+      // A source orders the intents of a repeated attempt differently, and its rows may have
+      // changed.
+      if (!writesById.isEmpty() && !tryWholeTransaction(ordered)) {
+        return null;
+      }
+      writesById.putAll(currentWrites);
       limits.getDeadline().check();
-      return commitWrites(new TransactionRequest(snapshot.number(), epoch, writes));
+      return commitWrites(
+          new TransactionRequest(
+              snapshot.number(), epoch, ordered.stream().map(PreparedWrite::write).toList()));
     } finally {
       limits.getGovernor().releaseMemory(heapBytes);
+    }
+  }
+
+  private static List<Map.Entry<Shard, List<DocumentChange>>> groupByShard(
+      List<PreparedWrite> writes) {
+    Map<Shard, List<DocumentChange>> changesByShard = new HashMap<>();
+    for (PreparedWrite write : writes) {
+      write
+          .changesByShard()
+          .forEach(
+              (shard, change) ->
+                  changesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(change));
+    }
+    return List.copyOf(changesByShard.entrySet());
+  }
+
+  /**
+   * Has each database try all its changes together, since a constraint or a trigger can relate
+   * documents. Returns false if it may have refused them because a document has changed.
+   */
+  private boolean tryWholeTransaction(List<PreparedWrite> writes) {
+    SourceCalls<Void> calls = new SourceCalls<>();
+    for (Map.Entry<Shard, List<DocumentChange>> entry : groupByShard(writes)) {
+      Shard shard = entry.getKey();
+      if (shard.source().hasOwnerRows() && entry.getValue().size() > 1) {
+        Duration timeout =
+            PageFetcher.CALL_TIMEOUT.plus(
+                TIMEOUT_PER_DOCUMENT.multipliedBy(entry.getValue().size()));
+        calls.add(
+            shard.source(),
+            context
+                .writer()
+                .checkChanges(shard, entry.getValue(), snapshot, Deadline.after(timeout)));
+      }
+    }
+    try {
+      calls.awaitWrites();
+      return true;
+    } catch (DocfedException e) {
+      IdList ids =
+          IdList.copyOf(Lists.transform(writes, prepared -> prepared.write().documentId()));
+      long headNumber = context.log().readSnapshot(limits.getDeadline()).number();
+      if (e.getCode() == ErrorCode.INVALID_REQUEST
+          && Longs.max(context.log().readVersions(ids, headNumber, limits.getDeadline()))
+              > snapshot.number()) {
+        return false;
+      }
+      throw guard.redactRefusal(ids.getFirst(), e);
     }
   }
 
@@ -164,7 +226,7 @@ final class TransactionWriter {
     return results;
   }
 
-  private DocumentWrite computeWrite(AmendmentRequest request) {
+  private PreparedWrite computeWrite(AmendmentRequest request, byte[] body) {
     DocumentId id = request.id();
     ListMultimap<Source, RowChange> rowsBySource =
         MultimapBuilder.linkedHashKeys().arrayListValues().build();
@@ -186,6 +248,7 @@ final class TransactionWriter {
       throw nameDocument(id, guard.redactRefusal(id, e));
     }
     List<ChangePart> parts = new ArrayList<>();
+    Map<Shard, DocumentChange> changesByShard = new HashMap<>();
     int headerPartCount = 0;
     for (Source source : rowsBySource.keySet()) {
       Shard shard = context.federation().getShard(source, id);
@@ -195,15 +258,13 @@ final class TransactionWriter {
                       (RowChange row) -> row.fragmentIndex() != Schema.HEADER_INDEX))
               .sortedCopy(rowsBySource.get(source));
       DocumentChange change = new DocumentChange(id, rows);
-      changesByShard
-          .computeIfAbsent(shard, _ -> Collections.synchronizedList(new ArrayList<>()))
-          .add(change);
+      changesByShard.put(shard, change);
       // Readers of the log expect the parts with header rows first.
       parts.add(
           rows.getFirst().fragmentIndex() == Schema.HEADER_INDEX ? headerPartCount++ : parts.size(),
           ChangePart.encode(new ShardChange(shard.getName(), change)));
     }
-    return new DocumentWrite(id, request.info(), parts);
+    return new PreparedWrite(body, new DocumentWrite(id, request.info(), parts), changesByShard);
   }
 
   private static DocfedException nameDocument(DocumentId id, DocfedException error) {

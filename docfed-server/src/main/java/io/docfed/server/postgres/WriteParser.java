@@ -1,5 +1,6 @@
 package io.docfed.server.postgres;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
