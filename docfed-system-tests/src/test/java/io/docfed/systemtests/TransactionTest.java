@@ -190,7 +190,7 @@ class TransactionTest {
   }
 
   @Test
-  void databaseTriesAndAppliesTheDocumentsInTheRequestsOrder() throws Exception {
+  void databaseWithTriggersRefusesSeveralDocumentsAndKeepsWriting() throws Exception {
     postgres.getServer().execute("postgres", "CREATE DATABASE billing");
     postgres
         .getServer()
@@ -218,13 +218,14 @@ class TransactionTest {
       String raises =
           "{\"id\": 1, \"set\": {\"credit\": 40}}, {\"id\": 2, \"set\": {\"credit\": 40}}";
       String release = "{\"id\": 3, \"set\": {\"credit\": 0}}";
-      billing
-          .getClient(0)
-          .sendPost("/v1/transactions", body.formatted(raises, release))
-          .requireError(400, "INVALID_REQUEST");
-      billing
-          .getClient(0)
-          .sendPost("/v1/transactions", body.formatted(release, raises))
+      ApiClient officer = billing.getClient(0);
+      assertThat(
+              officer
+                  .sendPost("/v1/transactions", body.formatted(release, raises))
+                  .requireError(400, "UNSUPPORTED_QUERY"))
+          .contains("triggers");
+      officer
+          .sendAmendment("orders", 1, Json.parse("{\"set\": {\"credit\": 30}}"))
           .requireSuccess();
       Polling.waitUntil(
           "the database has applied it",

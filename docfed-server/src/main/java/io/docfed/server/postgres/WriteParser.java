@@ -1,6 +1,5 @@
 package io.docfed.server.postgres;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a write statement into its clauses, and joins those to queries. The engine analyzes all
@@ -136,8 +136,8 @@ final class WriteParser {
     tokens.expect(")");
     List<DataType> types = names.stream().map(this::assignColumn).toList();
     boolean hasValues = tokens.accept("values");
- String input = hasValues ? parseValues(types) : tokens.readTextBefore("returning");
- inputSql = hasValues ? null : input;
+    String input = hasValues ? parseValues(types) : tokens.readTextBefore("returning");
+    inputSql = hasValues ? null : input;
     if (tokens.accept("on", "conflict")) {
       throw PostgresException.createUnsupported("ON CONFLICT");
     }
@@ -204,10 +204,14 @@ final class WriteParser {
     if (Ascii.equalsIgnoreCase(expression, "default")) {
       throw PostgresException.createUnsupported("DEFAULT; omit the column, or give NULL");
     }
-    // A field's times are in UTC, but a direct cast of a timestamptz gives the session's local time.
+    // A field's times are in UTC, but a direct cast of a timestamptz gives the session's local
+    // time.
     // Its text has the offset, which the cast of a text applies.
     boolean hasTimes = (type.isArray() ? type.elementType() : type).isTimestamp();
-    return (hasTimes ? "CAST(CAST(COALESCE((%1$s), CAST(NULL AS %2$s)) AS text) AS %2$s)" : "CAST((%s) AS %s)").formatted(expression, formatType(type));
+    return (hasTimes
+            ? "CAST(CAST(COALESCE((%1$s), CAST(NULL AS %2$s)) AS text) AS %2$s)"
+            : "CAST((%s) AS %s)")
+        .formatted(expression, formatType(type));
   }
 
   private static String formatType(DataType type) {

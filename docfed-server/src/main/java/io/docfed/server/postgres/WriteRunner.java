@@ -1,6 +1,7 @@
 package io.docfed.server.postgres;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.LogIndex;
@@ -116,7 +117,9 @@ final class WriteRunner {
     int valueCount = requireNonNull(input.columns()).size();
     int columnCount = requireNonNull(rows.columns()).size();
     if (valueCount != columnCount) {
-      throw new PostgresException(PostgresException.SYNTAX_ERROR, "INSERT has %d columns, but its query has %d".formatted(columnCount, valueCount));
+      throw new PostgresException(
+          PostgresException.SYNTAX_ERROR,
+          "INSERT has %d columns, but its query has %d".formatted(columnCount, valueCount));
     }
   }
 

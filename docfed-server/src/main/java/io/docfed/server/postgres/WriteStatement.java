@@ -22,7 +22,8 @@ record WriteStatement(
     String sql,
     String rowsSql,
     @Nullable String returningSql,
-    @Nullable String inputSql, int rowsParameterCount,
+    @Nullable String inputSql,
+    int rowsParameterCount,
     int parameterCount) {
   enum Kind {
     INSERT,

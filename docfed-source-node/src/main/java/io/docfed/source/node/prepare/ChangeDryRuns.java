@@ -7,8 +7,10 @@ import com.google.common.collect.Multiset;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.source.store.ChangeDependence;
 import io.docfed.source.store.ConstraintValidator;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,6 +57,21 @@ public final class ChangeDryRuns {
 
   public ChangeDryRuns(ConstraintValidator store) {
     this.store = store;
+  }
+
+  /**
+   * Refuses a transaction of several documents at a store with triggers. The undecided changes have
+   * no fixed order, so a dry run of another amendment could pass where the commit then fails.
+   */
+  static void checkDocumentCount(
+      Shard shard, ChangeDependence dependence, List<DocumentChange> changes) {
+    if (dependence == ChangeDependence.ARBITRARY
+        && changes.stream().anyMatch(change -> !change.id().equals(changes.getFirst().id()))) {
+      throw new DocfedException(
+          ErrorCode.UNSUPPORTED_QUERY,
+          "a transaction can change only one document at source %s, whose tables have triggers or constraints across documents"
+              .formatted(shard.source()));
+    }
   }
 
   /**

@@ -146,6 +146,8 @@ public final class PrepareService implements Runnable, AutoCloseable {
     input.readVarLong();
     input.readVarLong();
     List<DocumentChange> changes = readChanges(input);
+    ChangeDryRuns.checkDocumentCount(
+        shard, storage.call(data -> data.store.getChangeDependence()), changes);
     try {
       storage.run(data -> data.store.checkChanges(changes));
     } catch (RuntimeException e) {
@@ -326,8 +328,10 @@ public final class PrepareService implements Runnable, AutoCloseable {
             ByteReader input = new ByteReader(call.getPayload());
             long snapshot = input.readVarLong();
             long lastCommit = input.readVarLong();
+            List<DocumentChange> changes = readChanges(input);
+            ChangeDryRuns.checkDocumentCount(shard, data.store.getChangeDependence(), changes);
             Map<DocumentId, List<DocumentChange>> changesById =
-                Multimaps.asMap(Multimaps.index(readChanges(input), DocumentChange::id));
+                Multimaps.asMap(Multimaps.index(changes, DocumentChange::id));
             boolean isAhead =
                 hasBacklog || largeCommit != 0 || state.getAppliedCommit() < lastCommit;
             if (isAhead && !tryAheadOfStore(data, call, lastCommit, changesById)) {
