@@ -292,6 +292,24 @@ class TransactionTest {
   }
 
   @Test
+  void arraysWithEqualTextAreDifferentParameters() throws SQLException {
+    try (Connection connection = connect();
+        PreparedStatement update =
+            connection.prepareStatement(
+                "UPDATE orders SET total = total + 1 WHERE id = 250 AND region <> ALL (?)")) {
+      insertOrders(connection, 250, 1);
+      execute(connection, "SET amendment_id = 'arrays'");
+      update.setArray(1, connection.createArrayOf("text", new String[] {"a, b"}));
+      assertThat(update.executeUpdate()).isEqualTo(1);
+      execute(connection, "SET amendment_id = 'arrays'");
+      update.setArray(1, connection.createArrayOf("text", new String[] {"a", "b"}));
+      assertThatThrownBy(update::executeUpdate)
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("23505"));
+    }
+  }
+
+  @Test
   void rollbackIsNeverIgnored() throws SQLException {
     try (Connection connection = connect()) {
       insertOrders(connection, 300, 2);

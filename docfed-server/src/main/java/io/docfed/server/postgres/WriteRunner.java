@@ -12,6 +12,7 @@ import io.docfed.mediator.amendment.TransactionPlan;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.expression.SqlValueCodec;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
@@ -190,7 +191,7 @@ final class WriteRunner {
   private static byte[] encodeStatement(WriteStatement statement, Portal portal) {
     ByteWriter output = new ByteWriter();
     output.writeString(statement.sql().strip());
-    portal.parameters.forEach(value -> output.writeString(value == null ? "" : "=" + value));
+    SqlValueCodec.writeAll(output, portal.parameters.toArray());
     return output.toByteArray();
   }
 
