@@ -29,7 +29,7 @@ testInBrowser("a SQL link that has lost or changed characters runs nothing", asy
   await runSql(page, "SELECT dossier_id FROM dossiers WHERE dossier_id < 200 AND declared_value > 10000");
   assert.equal((await getResultIds(page)).length, 20);
   const link = page.url();
-  const damagedLinks = [link.slice(0, -2), link.replace("200", "300"), link.replace("q=", "p="), link.split("&")[0]];
+  const damagedLinks = [link.slice(0, -2), link.replace("+200", "+300"), link.replace("q=", "p="), link.split("&")[0]];
   await assertRefused(page, damagedLinks, DAMAGED_TEXT);
   await page.goto(link);
   assert.equal((await getResultIds(page)).length, 20);

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -275,15 +274,17 @@ class ImporterTest {
     // The reader on the importing thread fails while the other is blocked in its progress report.
     CompletableFuture<Thread> importingThread = new CompletableFuture<>();
     CompletableFuture<Boolean> otherBlocked = new CompletableFuture<>();
-    Semaphore resumption = new Semaphore(0);
+    CompletableFuture<Boolean> firstFailed = new CompletableFuture<>();
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
     Consumer<String> progress =
         _ -> {
           if (Thread.currentThread().equals(importingThread.join())) {
             otherBlocked.join();
+            firstFailed.complete(true);
             throw new IllegalStateException("first failure");
           }
           otherBlocked.complete(true);
-          resumption.acquireUninterruptibly();
+          resumption.join();
         };
     Importer importer =
         new Importer(
@@ -302,11 +303,12 @@ class ImporterTest {
                 return importer.importCsv(files, CsvOptions.DEFAULT);
               });
       try {
-        otherBlocked.get(1, TimeUnit.MINUTES);
+        firstFailed.get(1, TimeUnit.MINUTES);
         assertThatThrownBy(() -> result.get(1, TimeUnit.SECONDS))
             .isInstanceOf(TimeoutException.class);
       } finally {
-        resumption.release(files.size());
+        otherBlocked.complete(false);
+        resumption.complete(true);
       }
       assertThatThrownBy(result::get).hasRootCauseMessage("first failure");
     }
