@@ -402,3 +402,18 @@ A model tester who had written none of the code tried legacy tables with trigger
 | A move between two live sources of one table is refused | Open, among the known issues |
 
 The author of the fixes ran the tester's scripts again. The tester has not tried to break them.
+
+## Transactions, SQL writes and the change feed
+
+A model tester who had written none of the code tried them on separate processes. The change feed, 3,365 alerts, 5,747 reads of past snapshots and 701 transfers between documents showed no fault.
+
+| Find | Outcome |
+|---|---|
+| A transaction of several documents that a trigger refused only together stopped the shard's writes | Such transactions are refused at a managed database with triggers |
+| A written time was stored in the local time zone | Fixed |
+| An `INSERT` ignored surplus columns | They are refused |
+| The dry runs of a transaction took time quadratic in its documents | The documents are tried together |
+| A transaction that conflicted with itself got the wrong error code | Fixed |
+| A repeated `amendment_id` took the arrays `['a, b']` and `['a', 'b']` for one parameter | Fixed |
+
+The tester's scripts showed these faults. The tester has not tried to break the fixes.
