@@ -82,6 +82,8 @@ public final class TestServer implements AutoCloseable {
                 "--no-defaults",
                 "--user=" + System.getProperty("user.name"),
                 "--datadir=" + getDataDirectory(),
+                // A starting server deletes the temporary tables of every server in its tmpdir.
+                "--tmpdir=" + directory,
                 "--innodb-flush-log-at-trx-commit=0",
                 "--sync-binlog=0",
                 product == Product.MYSQL
