@@ -10,6 +10,6 @@
 
 **Fix.** A backup claims the directory by creating its first file exclusively.
 
-**Test.** `BackupDirectoryTest`.
+**Test.** `BackupLocationTest`.
 
 **Cost.** None.
