@@ -33,7 +33,29 @@ Increments do not let the log expire anything: `restore NODE` replays from the r
 
 ## Commits that an increment cannot hold
 
-`--continuous` takes a new full backup at such a commit, and commits are unprotected until it is complete. Replaying a replica's move instead needs the controller's metadata as of that commit. That is the next step for clusters whose full backup takes hours.
+A new full backup follows such a commit, and commits are unprotected until it is complete. At first every version of the definition was one, so a large cluster, whose controller acts daily and whose backup takes hours, was often unprotected.
+
+A store that is filled from the backup is like that of a node that was down since then, and such a node already replays its commits under the newest version. So an increment can hold a version if the backup's files still fill its shards, and a restore knows its nodes:
+
+| Version | Held | Why |
+|---|---|---|
+| A move, a split or a rollover | yes | An ancestor's file fills a child, and an added range starts empty |
+| An edit that adds or widens, in embedded or read-only sources and in views | yes | The stores open under it |
+| An edit of a managed or live database | no | It may show values that no commit has |
+| Nodes or shards of the cluster file | no | No backup has that file |
+| A rename or a drop | no | `restore` requires a federation file that extends the backup's |
+
+The controller's state is metadata, which no commit has. The command saves it beside each version, with `placement.json`, and again when it changes. It may be later than the restored version, so a restore keeps only its hosts, settings and counters. Restoring the full backup's state instead would reuse the names of existing nodes.
+
+## A backup or an import that a split interrupts
+
+Both start again under the new version. Making the split wait was rejected for backups, because a full shard would wait for hours, and it cannot cover an import that begins just before the commit. An import from a pipe or a request copies its first 512 MiB to a temporary file for that.
+
+## Imports during a backup
+
+A backup was refused if any import committed before the log's copy had ended, so one import a second failed 4 of 4 backups. Only an import that the log does not hold matters, and only between the shards' snapshot and the log's checkpoint. The member now announces its checkpoint, and the command starts over at once in that case, before any transfer.
+
+Not built: sending imports through the log while increments are taken, as for a learner. It would save the full backup after each import into replicated shards, but the log keeps imports for ever.
 
 ## Measurements
 

@@ -35,3 +35,7 @@ A `real` could widen as PostgreSQL's cast does, to 0.10000000149011612. Comparis
 ## Not built
 
 Filters on JSON and arrays in sources, such as a GIN index would serve. They need a new kind of filter in every store.
+
+## A larger scale in one edit
+
+Not built. Commits, mirrors, views and backups store a `DECIMAL` unscaled, so keeping its history needs a conversion by definition version in every reader. The cheap variant gives the field a new position in one edit, and reads its columns again. It was rejected by reasoning: a node that already runs the new definition omits the dropped position from the commits that it has yet to apply, so an acknowledged value would silently be replaced by the column's older one. Two edits at least make the operator confirm that the values are discarded.

@@ -420,3 +420,79 @@ and the mediator took 3.6 ms instead of 1.8. A single run would have hidden it. 
 - The rate search doubled its rate, and a doubled overload disturbs the next trial. `--rate-step` makes the steps small. Even a step of 1.15 was once followed by 8% misses at a lower rate.
 - The plot was drawn from the runs' printed summaries, because their JSON reports were not kept.
 - Central PostgreSQL ran with 16 and 32 clients alternately, three times each, instead of once with each of the script's client counts.
+
+## Figures that the manual held before commit 4b029e2e
+
+### 3 million dossiers on 16 cores
+
+Commit eb9e1f3f against release c32f41a6, both under the new driver, on a host that withheld under 1% of the CPU time:
+
+```sh
+benchmarks/run-cluster.sh --dossiers 3000000 --seed 48611 --cores 0-15 \
+  -- --rate 3000,5500 --warm-up 0 --duration 10 -- --rate 7000 --warm-up 12 --duration 60 \
+  -- --rate 10000,12000 --warm-up 5 --duration 10 --timeout 3
+```
+
+| build | searches/s | held, s | p50 | p99 | CPU |
+|---|--:|--:|---|---|---|
+| eb9e1f3f | 7,000 | 60 | 6.2, 6.6, 6.5 | 16, 27, 26 | 1.25, 1.31, 1.30 |
+| c32f41a6 | 7,000 | 60 | 6.7, 9.8, 8.2 | 68, 81, 107 with 0.2% missed | 1.44, 1.49, 1.49 |
+| c32f41a6 | 9,000 | 10 | 16, 31, 64 | 447, 2% missed, 949 | 1.25, 1.24, 1.25 |
+| eb9e1f3f | 12,000 | 10 | 27, 31, 64 | 184, 9% missed, 13% missed | 0.94, 0.96, 1.06 |
+
+The step at 10,000/s was not recorded, so the highest rate at p99 <= 50 is unresolved between 7,000 and 12,000/s.
+
+The other figures in this section are from earlier builds. On a quiet host, commit 1a182ce6 held 1,500/s for 20 s with a p99 of 7.0, 8.6 and 8.0 ms and 2.7, 3.2 and 2.9 ms of CPU.
+
+The following are from commit 2ba94772 and seed 6113. **The host was contended:** the virtual CPUs waited for it for 5%, 11% and 13% of their run time in the three runs. That inflates every p99, so the CPU times are the more reliable figures.
+
+```sh
+benchmarks/run-cluster.sh --dossiers 3000000 --seed 6113 --cores 0-15 -- --rate 1500 --duration 20
+benchmarks/peers.sh --dossiers 3000000 --seed 6113 --cores 0-15 docfed opensearch \
+  -- --rate 1500,8000 --duration 60 --max-p99 50 --rate-step 1.15 --max-trials 3
+```
+
+The main job at 1,500/s was held for 20 s. Each older build ran under its own driver.
+
+| build | p50 | p99 | CPU |
+|---|---|---|---|
+| 2ba94772 | 2.4, 2.8, 2.7 | 15, 10, 65 | 2.4, 2.8, 2.8 |
+| 376e76e | 3.3, 5.9, 3.6 | 17, 80, 27 | 3.0, 3.4, 3.6 |
+| the tag `baseline` | 21, 37, 32 | 109, 261 with 1% missed, 8% missed | 7.7, 8.0, 8.7 |
+
+Beside a [tuned central OpenSearch](../docs/benchmark.md#peers), each rate was held for 60 s. OpenSearch had no large fetches, and docfed had them only above 1,500/s.
+
+| | docfed | OpenSearch |
+|---|---|---|
+| p99 at 1,500/s | 12, 37, 38 | 9.2, 41, 36 |
+| CPU at 1,500/s | 2.2, 2.5, 2.4 | 1.6, 2.4, 2.3 |
+| run 1, higher rates: p99 (CPU) | 6,750: 68 (1.3); 7,826: 587 (1.3); 9,000: 6% missed | 6,957: 543 (1.7); 8,000: 207 (1.5) |
+| run 2 | 4,050: 197; 5,047: 187; 5,400: 269 | 6,957: 2,388; 8,000: 8,094 |
+| run 3 | 3,240: 29; 3,467: 108 | 6,000: 1,212; 6,957: 878; 8,000: 7,094 |
+
+Only one of the higher rates met the bound. OpenSearch needs a copy of all data, and shows a write up to 1 s late.
+
+### 30 million dossiers on 32 cores
+
+These figures are from commit 5f67aeee, with a warm page cache. The nodes' files take 28 GiB.
+
+```sh
+benchmarks/run-cluster.sh --dossiers 30000000 --seed 5303 --data-dir data-30m \
+  -- --rate 1500,6000 --warm-up 8 --duration 10 \
+  -- --rate 10000 --warm-up 20 --duration 60 --max-p99 50 --rate-step 1.15 --max-trials 2 \
+  -- --rate 1500,1500,1500 --mix standard,standard,other --warm-up 0 --duration 20
+```
+
+| build | searches/s | held, s | p99 | the slowest class's p99 | CPU |
+|---|--:|--:|---|---|---|
+| 5f67aeee | 1,500 | 20 | 9.4, 13, 15 | 14, 18, 21 | 2.6, 3.2, 3.5 |
+| 376e76e | 1,500 | 20 | 15, 17, 13 | 89, 109, 69 | 3.5, 4.0, 3.1 |
+| 5f67aeee | 6,000 | 10 | 19, 19, 51 | 24, 24, 72 | 2.5, 2.5, 3.0 |
+| 376e76e | 6,000 | 60 | 33, 45, 31 | 120, 142, 115 | 2.8, 2.9, 2.7 |
+| 5f67aeee | 10,000 | 60 | 69, 58, 1,023 | 89, 74, 1,223 | 1.9, 2.0, 2.0 |
+| 5f67aeee, next | 8,696 | 60 | 345, 527, 1.3% missed | 425, 601, missed | 1.9, 2.2, 2.2 |
+| 5f67aeee, `--mix other` | 1,500 | 20 | 61, 77, 74 | 81, 102, 110 | 6.4, 8.3, 7.9 |
+
+Neither rate that 5f67aeee held for 60 s met the bound. In the third run the host withheld CPU, and 0.5% missed at 10,000/s.
+
+With `--security off`, a search at 5,000/s for 20 s took 2.18, 2.50 and 2.46 ms of CPU, and p99 was 15, 22 and 17. With `--security on`, it took 2.62, 3.15 and 2.81 ms, and p99 was 20, 25 and 21.

@@ -8,7 +8,16 @@
 
 - A hash set of ids grows with the input, by about 100 bytes for each text id.
 - A compressed bitmap is small only for dense integers, and has no lines.
-- Sorting `(id, line)` on disk is bounded for every id type, puts duplicates side by side, and gives sorted batches for the check against stored ids. A temporary RocksDB without a write-ahead log does it. The same sorter joins CSV files into documents.
+- Sorting `(id, line)` on disk is bounded for every id type, puts duplicates side by side, and gives sorted batches for the check against stored ids. The same sorter joins CSV files into documents.
+
+**The sorter.** It was a temporary RocksDB without a write-ahead log, and is now the `ExternalSorter` of queries and large commits. The checked ids go to a file with a sparse index, for the lookups at the commit. Sorting and reading 5 million entries of 80 random bytes, on 4 loaded cores in 3 alternating runs:
+
+| Ids | RocksDB | `ExternalSorter` |
+|---|---|---|
+| Ascending in each thread | 10.9 to 12.5 s | 5.3 to 6.0 s |
+| Scattered | 15.0 to 21.2 s | 8.2 to 8.7 s |
+
+The price is that runs are not compressed, where RocksDB used LZ4, and that each sort has 16 MiB on the heap. The capture's `SortedRows` is not a further copy: it is a map that merges the states of a key, and is read while it grows.
 
 Before it sends a batch of ids to every port, the importer asks for one id in the batch's range. Appending new ids, the usual case, then costs one empty answer from each port for each 65,536 ids.
 

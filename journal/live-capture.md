@@ -23,6 +23,8 @@ A batch may also contain **unsynchronized reads**: rows read from the tables at 
 1. A read starts only after every transaction in the batch is visible to queries. So it is no older than the batch.
 2. After the last read, a **barrier** (a committed logical message) is emitted. The batch cannot commit before the stream has delivered that barrier. Every transaction that a read saw commits before the barrier, so its rows are in the batch and overwrite the read.
 
+A read of whole documents is **rewound** instead, if it can be. The events up to its barrier are deferred to the next batch. A row without such an event has the value that it had at the batch's position. A row whose first event is an insert did not exist there, and any other must have its value in the batch. Then the batch commits at its own position. Otherwise, or beyond 16 MB or 1 s of events, rule 2 applies.
+
 Everything else is a case of this:
 
 | Case | Batch |
@@ -75,14 +77,14 @@ The log holds, for each source: a sequence number, the lease holder, the stream 
 ## What went wrong
 
 - The simulation found that truncating a partition's header table forgot the invalid items of a header that the same batch inserted again (L6), and that a deposed loader crashed on a mirror that its successor had filled.
-- One bit first said whether any item was withheld. With it set, a few hundred new headers a second kept every batch from closing: each round compared the growing batch, and more headers arrived meanwhile. Now only ids in the range are read again, and later rounds skip the comparison. Random ids at thousands a second can still starve it; that needs a commit at the earlier position, with the later events in a second batch.
+- One bit first said whether any item was withheld. With it set, a few hundred new headers a second kept every batch from closing: each round compared the growing batch, and more headers arrived meanwhile. Now only ids in the range are read again, and later rounds skip the comparison. Random ids at thousands a second still starved it, because every round brought a new header: in the simulation, the mirror got none of 303. Rewinding the read ends that. An exact set of the withheld ids would not fit the checkpoint of a partition that shares its item table. Rewinding only documents without a later event would fail for an owner who inserts a header and its items in separate transactions, so an event now says whether it is an insert.
 - An unknown outcome of a lease renewal first ended the session. On an overloaded machine that discarded a load after 110 s. A request without a change is now repeated instead. The simulation then found that such a request could log a new slot's position while the session kept acknowledging beyond it (L4).
 - Replacing the control connection every 2 s cost 65% of a core in PostgreSQL for 33 idle databases, mostly for new sessions. Only a probe of one query is reopened now. Its cost is not measured.
 - A commit of a million documents left a revision object for each on the mirror's heap, and wrote each in its own store transaction. `RevisionGroup` keeps the ids only: 377 MB of live heap became 90 MB, and 66 s became 33 s.
 
 ## Checks
 
-`CaptureSimulation` runs the real session, lease, batch, comparison and log state machine for three sources with two competing nodes each. Owners commit and other nodes run inside every call. It loses, repeats and delays requests, drops slots, restores databases and changes rows without events. After each commit, the mirror and its invalid rows must equal the database at the logged position. It detects four injected defects: no barrier, no continuity check, no compare-and-set, and no check of other partitions. It does not model clocks, so freshness is tested only against real servers.
+`CaptureSimulation` runs the real session, lease, batch, comparison and log state machine for three sources with two competing nodes each. Owners commit and other nodes run inside every call. It loses, repeats and delays requests, drops slots, restores databases and changes rows without events. After each commit, the mirror and its invalid rows must equal the database at the logged position. It detects five injected defects: no barrier, updates reported as inserts, no continuity check, no compare-and-set, and no check of other partitions. It does not model clocks, so freshness is tested only against real servers.
 
 One run on separate processes, with two replicas and a view, had 135,547 owner transactions and 6,235 checked answers. It killed, erased and paused source nodes, killed and paused log nodes, killed the mediator, crashed the database, promoted a standby and invalidated the slots, once each. No answer was torn, older than its `fresh_as_of` or beyond the bound, and the mirror equalled the database afterwards. A restored cluster resynchronized, and an absent synchronous standby made the source stale without showing its invisible transaction.
 

@@ -25,7 +25,7 @@ A comparison reads the ledger, and then the log's list from the watermark on.
 | A lost attempt, and no watermark of this history of the log | unproven | diverged. The new watermark says so until nothing is lost |
 | A prepared transaction of another history | [inherited](bugs/restored-log-rolls-back-amendments.md) | committed if the log has it, else diverged |
 
-The same table has [permanent records](recovery-from-databases.md#live-sources) for a recovery, which a comparison does not read.
+The same table has [records](recovery-from-databases.md#live-sources) for a recovery, which a comparison does not read.
 
 ## States
 

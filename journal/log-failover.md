@@ -43,3 +43,16 @@ A kill took 676 ms. All 33 sources' polls fail at once then, and the probable ca
 With that change, five members, 150 searches a second and a load average of 130, two kills of the leader had a successor after 125 and 165 ms. The worst second's p99 was 247 ms, with no miss, but seconds without a fault reached 233 ms. The same run erased one member while another stayed dead, and then returned to three members.
 
 In one earlier run with three members, at a load average of 90, a kill held searches for 4.9 s over five terms: a new leader did not hear from its follower in time. A stalled disk or starvation is the probable cause, and was not established. Since then, a member that has granted its vote leaves that election to Raft's timers. [One later kill in 16](tail-latency.md#an-election-that-takes-two-terms) still needed a second term.
+
+## One candidate in a term
+
+A member that has granted a pre-vote now neither sends its own nor grants a third member's in that term for 100 ms. That is decided under one lock with the tie-break, in `PreVoteArbiter`. The next such period begins no sooner than 100 ms later, so a candidate that cannot hear its answers does not block the others for ever.
+
+`PreVoteSimulationTest` runs the arbiter for the followers of a dead leader, which start within 40 ms and have delays of up to 20 ms. That is far closer than the detector's order allows, except on a starved machine. Of 5,000 seeds:
+
+| members | several candidates, with only the tie-break | now | no candidate now, so a pre-vote is repeated |
+|---|--:|--:|--:|
+| 3 | 1,448 | 0 | 0 |
+| 5 | 5,000 | 0 | 139 |
+
+That this race caused the one stall in 16 kills is inferred from its skipped term. The stall was not reproduced on a cluster.

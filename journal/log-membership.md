@@ -54,7 +54,9 @@ A model tester found two faults of a change by an edit of the cluster file. Both
 | A flag for founders, given only by the first start | Not built. systemd and containers start nodes without a command that knows it is the first, and a recovery from databases begins a new log too |
 | **Each member writes the committed members beside the cluster file** | Chosen, as `MemberFile` |
 
-The record only adds addresses to probe and refuses a new log, so an old one cannot break M1 to M4. It does not exist where that directory is read-only, which is a known issue.
+The record only adds addresses to probe and refuses a new log, so an old one cannot break M1 to M4.
+
+That first record did not exist on a new machine, or where the directory is read-only, as under the systemd unit. And two empty nodes without one are a majority, whatever the third has recorded. So now **every node keeps a record**, in its own directory unless it is a member that can write the shared one. An empty node asks all nodes of its cluster file for theirs, once, before it begins a log. It cannot wait for them, because they need not run at a cluster's first start. So a second log still begins if no node with a record runs, and the sources refuse it.
 
 ## What the simulation found
 

@@ -17,7 +17,7 @@ The chunks of file imports stay. They grow with the data and not with time, and 
 ## Invariants
 
 - **R1** A reader gets every commit of its shard after its position, or `CommitsExpiredException` with the position from which it could continue.
-- **R2** What expires is durable in two places: two replicas, or the newest backup and one replica. The log can continue from the newest backup.
+- **R2** What expires is durable in two places: two replicas, the newest backup and one replica, or an only replica and its database. The log can continue from the newest backup.
 - **R3** Nothing above the horizon expires. A document's version, a shard's last commit in a readable snapshot, and every amendment id stay the same.
 - **R4** The log still tells its own positions from foreign ones.
 
@@ -37,6 +37,6 @@ A history with a row filter restores earlier headers by undoing later commits. W
 
 The state machine alone on RocksDB: 600,000 captures of three random 1 KB documents, with 94 MB retained. While 1.7 GB were written, the archive stayed between 130 and 350 MB, with only RocksDB's own compactions. A capture took 0.1 ms to apply. One deletion step took 5 to 7 ms at the median and about 40 ms at p99, on a machine with a load average above 100, and covered about 100 captures.
 
-## What is not bounded
+## An only replica without a backup
 
-A mirror with one replica and no backup holds everything back, because the log is its second copy. Loading it again from its owner would remove that need, but capture can only compare a mirror that exists.
+At first it held everything back, because the log was its second copy. Since a lost mirror is [loaded again](live-reload.md), its database is that copy. The rows are there, the ledger proves that it has every amendment, and amendments never expire. Only the owner's earlier values are lost, as with any expiry. `LogRetentionTest` gives one such replica an empty disk and another an old one, after their changes have expired.

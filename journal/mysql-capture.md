@@ -45,7 +45,24 @@ All were seen on MySQL 8.0.33, MySQL 9.6.0 or MariaDB 10.11.19, and have tests.
 | A collation equates ids that docfed keeps apart | the scan continues in the column's own order, and a reread filters by the exact id |
 | An XA transaction without a write is not logged | an amendment always writes a row |
 
-`sql_log_bin = 0` leaves no trace in the log. The tables' definitions and creation times are compared every 2 s, and the manual names the rest as a limit. The creation time is there because a dump of a server with GTIDs turns the log off and recreates equal tables. It also changes with `CREATE INDEX` and `OPTIMIZE`, which the first version passed without a resynchronization.
+`sql_log_bin = 0` leaves no trace in the log. The tables' definitions and creation times are compared every 2 s, and the [verification](#verification) finds the rest. The creation time is there because a dump of a server with GTIDs turns the log off and recreates equal tables. It also changes with `CREATE INDEX` and `OPTIMIZE`, which the first version passed without a resynchronization.
+
+## Verification
+
+Unlogged writes left the mirror wrong for good, and so did two failed statements that the servers log wrongly. `MirrorVerifier` reads pages of the mirror's ids from the tables, and then scans for ids that the mirror lacks. `BatchComparison` decides what the mirror should hold, so views, invalid rows and withheld items need no second rule.
+
+Under traffic, most differences are changes in flight. The verifier has the session watch those ids, passes a barrier, compares them again, and passes another. A document that still differs, and has had no event and no amendment, proves a gap.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The repair | a resynchronization | Reading only that page again keeps the source fresh while it is known to be wrong, and shows a large unlogged transaction in parts for a whole pass |
+| Where it runs | its own thread and connection | On the session's thread, one read of a table without a suitable index would make the source stale |
+| What is compared | pages of documents | A checksum of the tables needs a snapshot at a known offset, which MySQL lacks. A spooled scan needs the source's size on disk for every pass |
+| The rate | 19 times as long a pause as the last read took | A fixed count of documents a second ignores their size and the server's load |
+
+`CaptureSimulation` runs passes among its faults and fails if one asks for a resynchronization. It then commits an unlogged transaction, and the mirror must converge. That found a withheld header whose unlogged delete the first version ignored.
+
+One run on MariaDB had 100,000 documents of four items, at a load average of 100 and without the optimizing compiler. Three unlogged writes were noticed after 106, 83 and 71 s, each near the end of a pass. Before that, 25 s of 2,700 new headers a second among items without one, beside updates and 356 amendments, caused no resynchronization and no stale answer.
 
 ## Choices
 

@@ -32,6 +32,27 @@ Each condition is tested at the first table that decides it, and a join with an 
 As a check, 20,000 random expressions over integers, text, booleans and arrays ran on the compiler and on PostgreSQL 15. The first run differed in about 1% of them, in `"char"` conversions, negative OIDs and untyped `VALUES`. After the corrections, 14,952 gave equal rows, both refused 3,247, only the compiler refused 163, and only PostgreSQL refused 1,637.
 One still differs: PostgreSQL gives all elements of an `IN` list one type, so a `"char"` element truncates the string literals beside it.
 
+### Why the engine does not serve the catalog yet
+
+The engine has since gained joins on any field, subqueries, windows and recursion, so the catalog's compiler, about 2,400 lines with its grammar, looks redundant. The move was assessed and not built. The tests of psql, JDBC's metadata, SQLAlchemy, asyncpg, psycopg and psqlODBC send 145 distinct catalog statements. The engine's grammar parses 120. The other counts below are by pattern, and no statement ran on the engine.
+
+| Missing in the engine | Statements |
+|---|--:|
+| Syntax: `OPERATOR(pg_catalog.~)`, a qualified collation, joins in parentheses, `(value).field`, `&`, a table function without arguments | 25 |
+| `regclass`, `regtype`, `regproc` and `regnamespace`, which are numbers that convert to and from names through the user's catalog | 45 |
+| A function or type that is unknown, and fails only if a row needs it. The analyzer types every expression, and folds constants | 38 |
+| Set-returning functions of records, or several in one select list | 17 |
+| `ARRAY(subquery)` as a value | 5 |
+
+It also needs these:
+
+- `oid`, `name`, `"char"` and `int2` as types of results and parameters, because asyncpg reads the binary format. The analyzer compares `DataType`s by equality, so an alias of `BIGINT` is not enough.
+- Tables and functions that the caller supplies. `set_config` has an effect, so it must not be folded when a statement is described.
+- `WITH ORDINALITY`, a scalar function in `FROM`, an early end of a join with an empty table, and a budget of steps.
+- A decision about `PostgresCatalogTest`, which cannot pass unchanged. It expects refusals of `FULL JOIN`, `avg`, `float8`, `varchar(1)` and `trim(BOTH ...)`, all of which the engine computes, and the SQLSTATE 42601 where the engine and PostgreSQL have 42883.
+
+The estimate is 1,000 new lines, most of them in the analyzer that every search passes through. Start with the syntax, which is useful by itself. Then compare both engines on these statements before deleting one.
+
 ## One lexer
 
 There were four: the engine's grammar, the catalog's grammar, regular expressions for session commands, and a loop that split scripts. They disagreed on `E''` strings and comments, and the engine read `1_000` as `1` with the alias `_000`.

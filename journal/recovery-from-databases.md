@@ -69,20 +69,21 @@ The survey [skipped them](bugs/recovery-ignores-live-databases.md). A live datab
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| What it records | for each amendment one permanent row of its ledger, in the same statement as the attempt's entry: id, body hash, user, document, and all changed sources. A managed database's id record gained those sources | The watermark alone has a number but no ids, and says nothing about the other sources. A second table needs another grant |
+| What it records | for each amendment one row of its ledger, in the same statement as the attempt's entry: id, body hash, user, document, and all changed sources. A managed database's id record gained those sources | The watermark alone has a number but no ids, and says nothing about the other sources. A second table needs another grant |
 | The proof | every recorded amendment that involves a live source, and that the backup lacks, is at all of its sources | Comparing the last shared amendment: a dump can hold a later one without an earlier one that was still prepared |
 | A prepared transaction | committed if another source holds its amendment. An attempt's id begins with a hash of its first amendment's id, because its rows cannot be read | The attempt's id in the managed database's record needs a change of every commit's format |
 | One that no source proves | the operator passes `--undecided` | Either default loses something: a rollback an acknowledged amendment, a commit the rows of an aborted drop |
 | A document that has moved from a mirror to a managed partition | a node that waits because of an id conflict tells capture which ids it has, so the mirror can catch up first | Skipping mirrors in the node's check would admit real duplicates |
+| When a record is deleted | once the newest backup has its amendment, and `history_retention` has passed. The same transaction stores the last such commit in the ledger, so a recovery from an older backup reports a doubt instead of missing parts | By age alone, a cluster without a recent backup could not recover. By the record's own number, which is that of a read, an amendment in progress during the backup would lose its record, so the log is asked for each commit |
 | When users are admitted | after the mirrors stream | Until then a mirror has the backup's state beside newer databases |
 
-After `restore --all`, `--keep-newer` does not commit the ids: a client may already have been told that they are aborted.
+After `restore --all`, `--keep-newer` at first did not commit the ids, because a client may already have been told that they are aborted. That left [a wrong answer](bugs/kept-live-amendment-reads-aborted.md) for ever, so it now does.
 
 `LiveAgreementCheckTest` runs the comparison on 2,000 seeded losses. The record's cost for an amendment was not measured.
 
 ## Not done
 
-- The ids are never deleted. A node does not know which backups exist.
+- A managed database's ids are never deleted.
 - The survey keeps the live amendments that the backup lacks in memory.
 - An intent holds its whole change, so a commit that one shard has applied could be completed at the others. The intent does not say which commit it belongs to, and an aborted attempt looks the same.
 - Replicas share one URL, so one machine cannot compare them. The first replica's database is kept, and that is reported as a doubt.

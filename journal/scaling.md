@@ -188,3 +188,34 @@ The hosts are the likeliest cause of the spread between runs. In the third, they
 | 1,000/s | 60 | 10 | 1,056 | 4,751 | 6,181 |
 
 The ports' 24 cores are the limit. An id does not reveal its port, so each bound set of ids goes to all 30, which spend 12 ms of CPU on an average search.
+
+## Figures of release c32f41a6 that its manual held
+
+### 300 million dossiers, with two replicas and TLS
+
+This cluster has 49 machines with 212 cores, of which 8 are mediators and 8 are view nodes. A replica of the views takes 22% of a replica of the sources.
+
+| measure, at 1,500 searches/s unless stated | target | measured |
+|---|--:|--:|
+| 5 minutes: p50 and p99 | p99 50 ms | 20 and 128 ms, missed; no search missed |
+| the slowest class, p99 | 200 ms | 190 ms |
+| the first 30 s after a restart of all nodes, p99 | 200 ms | 303 ms, missed; no search missed |
+| ten [shapes outside the mix](../docs/benchmark.md#shapes-outside-the-mix) alone, at 100/s for 25 s, p99 | 100 ms | 116 to 476 ms, missed |
+| one year's `sum(declared_value)` by port, idle | 1 s | 0.7 to 0.8 s |
+| a lost replica of 19.7 GB is copied from its peer | 300 s | 415 s, missed |
+
+One mediator's host withheld nearly a core during the 5 minutes. The slowest shapes filter on line items, which no view of all dossiers holds.
+
+In a further run, a source, a view node, a mediator and the commit log's leader were each paused, cut off and destroyed. None of the 457,178 searches sent to the other mediators and none of the 57,119 amendments missed, and no answer was wrong, including 1,000 probes and 200 comparisons with the sources. Each fault of the leader raised the p99 to between 0.7 and 1.4 s for two or three seconds. Requests on connections to a failed mediator are lost.
+
+### Four times the machines
+
+These runs have 30 million dossiers on 4-core machines, with the views in the mediators and no large fetches. Each rate was held for 60 s, and no amendment missed.
+
+| offered to each mediator | 3 + 1 machines: answered, refused | 12 + 4 machines: answered, refused |
+|--:|--:|--:|
+| 900/s | 892/s, 0 | 3,602/s, 0.2% |
+| 1,100/s | 1,101/s, 0.3% | 4,330/s, 1.5% |
+| 1,300/s | 1,288/s, 0.7% | 4,910/s, 5.6% |
+
+The larger cluster answers 3.8 times as many searches at the highest step, but only 2.8 times as many at the highest steps with under 1% refused. The mediators' CPU is the limit.

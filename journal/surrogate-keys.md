@@ -58,6 +58,25 @@ Two weaknesses make the source stale, though never wrong. An owner who updates i
 
 An amendment of an item already locks its header, and writes a new header before its items. So each statement can find the surrogate key by a subquery, and the owner cannot change it meanwhile. Three mappings would break that, and are refused: a field on the items' column, a settable field on the header's column, and a header part that a document may lack.
 
+## MySQL and MariaDB
+
+They use the same resolver, with one further entry. InnoDB's `ON DELETE CASCADE` removes items without events, so a lookup cannot show what a header had before its delete. The commits between a header's gain of a key and such a cascade are omitted. Without that rule, `JoinResolverTest` fails.
+
+Only integer columns can be joined, because the resolver compares cells, and a collation equates different ones. An XA transaction's id may be in use again when a round wants to see its commit, so the round waits for the later prepare in the log instead of blocking. `HeaderJoinTest` requires every commit of a lagging stream to be a state that the real server's join has had.
+
 ## Not built
 
+MySQL sources with a join have no amendments.
+
 A managed source is refused when its mapping is read. It would need the key in its guards, checksums, staged loads and backups, and its replicas would draw different serial numbers.
+
+## Integer ids and partitioned headers
+
+An independent tester found a search by an indexed item field 3.4 to 6.3 times as slow under a header with `integer` ids, or one that is partitioned by date. The join cast the header's id to `bigint`, so the planner could not go from the items' index to the header's. The items' relation also tested for the header again. Two integers are now compared without a cast, and that test is omitted under a header. The two changes were measured only together, in single runs on a loaded machine, with 500,000 documents:
+
+| Header | Median before, against plain `bigint` tables | After |
+|---|---|---|
+| `integer` ids, managed | 36.2 against 8.1 ms | 6.7 against 6.6 ms |
+| Partitioned by date, read-only | 3.4 to 4.6 times | 14.3 against 10.4 ms |
+
+`IndexUsageTest` read 500,100 rows for ten such searches before.

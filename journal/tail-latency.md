@@ -29,9 +29,7 @@ Lazy merges did nothing visible for small imports, so their cost is the staging 
 
 ## An election that takes two terms
 
-In 16 kills of the leader, with 37 nodes on 4 cores, the worst second's p99 was 49 to 160 ms, and once 1,581 ms. That election skipped a term, and took 1.4 s. The probable cause, from reading the code, is a split vote: `SentPreVote` breaks the tie only if a member has sent its own pre-vote before it receives the other's. One that grants the other's first, and sends its own just afterwards, is granted too. Only Raft's vote timer then ends the term. Several such terms would explain the earlier 4.9 s.
-
-Untried: a member that has granted a pre-vote sends none for that term for 100 ms, decided under one lock with the tie-break.
+In 16 kills of the leader, with 37 nodes on 4 cores, the worst second's p99 was 49 to 160 ms, and once 1,581 ms. That election skipped a term, and took 1.4 s. The probable cause, from reading the code, was a split vote. The tie-break worked only if a member had sent its own pre-vote before it received the other's. One that granted the other's first, and sent its own just afterwards, was granted too. Only Raft's vote timer then ends the term. Several such terms would explain the earlier 4.9 s. [That race is closed](log-failover.md#one-candidate-in-a-term).
 
 ## The cost of a commit
 

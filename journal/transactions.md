@@ -21,7 +21,7 @@ A SQL statement is divided into its clauses and joined to two queries: one selec
 
 The documents of a transaction share its hash, under which a managed source had recorded a checked move. That record's key now has the document too.
 
-A managed database tries [all of its documents in order](bugs/transaction-tried-in-another-order.md), and then each by itself, as it does concurrent amendments. So two documents cannot exchange a unique value in one statement.
+A managed database tries [all of its documents in order](bugs/transaction-tried-in-another-order.md), and then each by itself, as it does concurrent amendments. So two documents cannot exchange a unique value in one statement. PostgreSQL refuses that too, unless the constraint is `DEFERRABLE`. That case stays open, as `deferrable-unique-swap-is-refused`: intents, reservations and the check of a refused commit all take one document, and would need the transaction's whole list. Swapping the values of a foreign key works.
 
 ## Measurements
 

@@ -8,6 +8,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Mediator {{ $labels.instance }} does not answer."
+      - alert: DocfedNodeDown
+        expr: 'max by (node) (docfed_node_up) == 0'
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} answers no mediator. If it is a member of the commit log, restart no other member."
       - alert: DocfedShardUnavailable
         expr: 'max by (source, shard) (docfed_source_ready) == 0'
         for: 30s

@@ -6,6 +6,6 @@
 
 **Cause.** Empty nodes that agree on their members begin a log, and only the edited file told them who the members were.
 
-**Fix.** [A record of the members](../log-membership.md#a-record-of-the-members-on-each-machine) outside the nodes' directories. An empty node also asks the recorded members, and begins no log with others.
+**Fix.** [A record of the members](../log-membership.md#a-record-of-the-members-on-each-machine) outside the nodes' directories. An empty node also asks the recorded members, and begins no log with others. Nodes of the other roles keep such a record too, and an empty node asks them for it.
 
 **Test.** `LogMemberEditTest`.

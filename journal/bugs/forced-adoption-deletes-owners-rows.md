@@ -16,4 +16,4 @@ Fixed.
 
 **Fix.** The replay is deleted. [A rebaseline](../rebaseline.md) writes no row, and lists these differences for the operator.
 
-**Tests.** In `RebaselineTest`: `keepsANewItemThatEqualsADeletedOne`, `keepsANewRowWhoseIdOnceMovedToAnotherPartition` and `keepsTheDeletionOfAnAmendedHeaderInASourceWithoutItems`.
+**Tests.** In `RebaselineTest` and `PostgresRebaselineTest`: `keepsANewItemThatEqualsADeletedOne`, `keepsANewRowWhoseIdOnceMovedToAnotherPartition` and `keepsTheDeletionOfAnAmendedHeaderInASourceWithoutItems`.

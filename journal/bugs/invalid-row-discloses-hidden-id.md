@@ -6,6 +6,6 @@ Fixed.
 
 **Cause.** Those requests read the header through a client that fails on any invalid row of the id, before the row filter is tested. Queries test the filter on the row's valid fields.
 
-**Fix.** They ask the query engine whenever an invalid row exists, for hidden and absent ids alike. A second evaluation of filters on partial rows would have had to agree with the first in every case. A `create` still fails with 502 for such an id, where it would report 409 for a valid one.
+**Fix.** They ask the query engine whenever an invalid row exists, for hidden and absent ids alike. A second evaluation of filters on partial rows would have had to agree with the first in every case. Under a row filter, a `create` counts an invalid row as a hidden document, so it gets 409, or the 403 or 400 that precedes that.
 
-**Test.** `LiveAmendmentTest.answersForAHiddenInvalidDocumentAsForAnAbsentOne`.
+**Test.** `LiveAmendmentTest.answersForAHiddenInvalidDocumentAsForAnAbsentOne` and `refusesACreateOfAHiddenInvalidIdAsOfAHiddenValidOne`.

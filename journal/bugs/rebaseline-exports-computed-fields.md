@@ -8,4 +8,4 @@ Fixed.
 
 **Fix.** They omit the computed fields, also those of other sources' header parts. A row that differs only in such fields gets no request.
 
-**Test.** `RebaselineTest.exportsRequestsWithoutComputedFields`.
+**Test.** `PostgresRebaselineTest.exportsRequestsWithoutComputedFields`.

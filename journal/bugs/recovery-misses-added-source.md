@@ -6,6 +6,6 @@ Fixed.
 
 **Cause.** A database knew other sources only through shared commits.
 
-**Fix.** Each managed database records the names of all sources once its node is ready, and after each edit (`KnownSources`). A name that the federation file lacks is a doubt.
+**Fix.** Each managed database records the names of all sources once its node is ready, and after each edit (`KnownSources`). A name that the federation file lacks is a doubt. If no database has that record, as with only embedded sources and live ones without amendments, nothing can reveal the source. A recovery into a new directory then reports that as a doubt.
 
-**Test.** `RecoveryTest.refusesToOverwriteANewerEmbeddedStoreOrToOmitASourceOrABackup`.
+**Test.** `RecoveryTest.refusesToOverwriteANewerEmbeddedStoreOrToOmitASourceOrABackup`, and `ClusterEditTest` without a database.

@@ -5,4 +5,4 @@ An independent tester found both before any release. Each came from joining a st
 - `INSERT ... SELECT` with more values than columns committed, and dropped the rest, because a derived table may have fewer aliases than columns. The query's columns are now counted.
 - In a session with a time zone, `SET placed_at = now()` stored the local time, because that is what `CAST` gives, while a field's times are in UTC. A time now passes through its text, whose offset is applied.
 
-`TransactionTest` has both cases. The tester's script showed them before the fix.
+`WriteStatementTest` has both cases. The tester's script showed them before the fix.

@@ -13,3 +13,5 @@
 **Test.** `InputFileTest.refusesTimestampOutsideTheYearsInUtc`. It was seen to fail without the fix.
 
 **Cost.** None in speed, availability or format.
+
+**An owner's sentinels.** `0001-01-01` in a zone east of UTC, or the last second of 9999 west of it, still reads as the year 0 or 10000, because refusing it would exclude many legacy tables. Its text was `0000-12-31` or `+10000-01-01`, and `extract(year ...)` gave 0. They now equal PostgreSQL's `0001-12-31 BC`, `10000-01-01` and -1. `SentinelTimeTest` failed before.

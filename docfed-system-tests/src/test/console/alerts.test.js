@@ -41,6 +41,16 @@ testInBrowser("a search that cannot be saved says why", async (page) => {
   await waitForText(page.getByRole("alert"), "must test single documents");
 });
 
+testInBrowser("a dropped document still has its history", async (page) => {
+  const { id } = await createDossier({ line_items: [createLineItem(1, "dropped goods")] });
+  await amendDossier(id, { drop: true });
+  await openConsole(page, `#/document/${id}`);
+  await waitForText(page, "does not exist");
+  const history = getCard(page, "History");
+  await clickButton(history, "Show this version");
+  await waitForText(history.getByRole("group", { name: /^As of version/ }), "dropped goods");
+});
+
 testInBrowser("the history shows a whole earlier version", async (page) => {
   const { id } = await createDossier({ line_items: [createLineItem(1, "first goods")] });
   await amendDossier(id, { set: { status: "HELD" }, delete: { line_items: [1] } });

@@ -177,6 +177,10 @@ testInBrowser(
       [cells.dossier_id, cells.mrn, cells.transport_mode, cells.status, cells.declared_value, cells.line_items_count],
       [id, mrn, "0101", "RELEASED", -0.1, 1],
     );
+    const parquet = await downloadFile(page, "Download PARQUET");
+    assert.match(parquet.name, /^dossiers-snapshot-\d+\.parquet$/);
+    assert.match(parquet.text, /^PAR1.*line_items.*PAR1$/s);
+    assert.match((await downloadFile(page, "Download ARROW")).text, /^ARROW1.*line_items.*ARROW1$/s);
     const json = await downloadFile(page, "Download JSON");
     assert.ok(json.text.includes(`"dossier_id":${id},`) && json.text.includes('"declared_value":-0.10,'), json.text);
     const [dossier] = JSON.parse(json.text);
@@ -216,6 +220,8 @@ testInBrowser("the download of a partial answer says so, and marks what is unkno
   const sheets = readWorkbook(workbook.path);
   assert.deepEqual(sheets.Rows[1], [7, "#N/A"]);
   assert.deepEqual(sheets["Partial answer"][2], ["Unreachable sources", "watchlist"]);
+  await clickButton(page, "Download PARQUET");
+  await page.locator(".banner.error", { hasText: "watchlist" }).waitFor();
 });
 
 testInBrowser("the text field finds words, parts of words and misspellings, and is part of the link", async (page) => {

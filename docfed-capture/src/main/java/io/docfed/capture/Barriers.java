@@ -1,6 +1,7 @@
 package io.docfed.capture;
 
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.capture.amendment.AttemptRegistry;
 import io.docfed.commitlog.capture.LeaderTime;
 import io.docfed.model.DocfedException;
@@ -46,16 +47,21 @@ final class Barriers {
     }
   }
 
-  /** Keeps the batch open until it has every transaction that an earlier read has seen. */
-  void requireBarrier() {
-    emitBarrier();
+  /**
+   * Keeps the batch open until it has every transaction that a read has seen before the last call
+   * of {@link #emitBarrier}.
+   */
+  void requireLastBarrier() {
     requiredNumber = lastNumber;
   }
 
-  private void emitBarrier() {
+  /** Returns the token. */
+  @CanIgnoreReturnValue
+  String emitBarrier() {
     lastEmissionNanos = environment.clock().getAsLong();
     timesByNumber.put(lastNumber + 1, readLeaderTime());
     emitUntimedBarrier();
+    return prefix + lastNumber;
   }
 
   private void emitUntimedBarrier() {

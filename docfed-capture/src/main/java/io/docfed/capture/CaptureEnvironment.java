@@ -15,17 +15,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * All that capture of one source reads and writes outside its own memory.
  *
+ * @param databaseSupplier returns one instance, or throws while the options are unusable
  * @param clock returns monotonic nanoseconds
  * @param lifetime ends all calls when it is cancelled
  */
 public record CaptureEnvironment(
     Federation federation,
     Source source,
-    OwnerDatabase database,
+    Supplier<OwnerDatabase> databaseSupplier,
     CommitLog log,
     SourceClient sources,
     ImportTarget importTarget,
@@ -38,6 +40,7 @@ public record CaptureEnvironment(
    * @param batchBytes a batch ends with the transaction that reaches this estimated heap size
    * @param inlineBytes a larger encoded difference is uploaded in chunks
    * @param pageRowCount the rows of one document and fragment in one read of the mirror
+   * @param maxLostAttemptCount a comparison of the ledger ends at so many lost attempts
    * @param loadThreadCount the most connections of a scan, and the most ranges of a first load
    */
   public record Limits(
@@ -46,6 +49,7 @@ public record CaptureEnvironment(
       int inlineBytes,
       int chunkBytes,
       int pageRowCount,
+      int maxLostAttemptCount,
       int loadThreadCount,
       Executor loadExecutor) {
     private static final int MAX_LOAD_THREADS = 16;
@@ -62,6 +66,7 @@ public record CaptureEnvironment(
           2 << 20,
           256 << 10,
           512,
+          1000,
           Math.clamp(threadCount, 1, MAX_LOAD_THREADS),
           LoadTasks.NEW_THREADS);
     }
@@ -70,6 +75,10 @@ public record CaptureEnvironment(
   /** See {@link ShardWriter#beginImport}. */
   public interface ImportTarget {
     ShardImport beginImport(Shard shard, String importId, Deadline deadline);
+  }
+
+  public OwnerDatabase database() {
+    return databaseSupplier.get();
   }
 
   /** Returns the shards of the other versioned sources that may hold a header with the same id. */

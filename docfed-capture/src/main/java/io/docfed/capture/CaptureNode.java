@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The {@link CaptureService} and the {@link LogRetention} of one source node, under one federation.
@@ -43,7 +44,7 @@ public final class CaptureNode implements Companion.Session {
       Path directory,
       EarlierDatabase earlierDatabase) {
     Source source = requireNonNull(federation.findSource(requireNonNull(node.source())));
-    OwnerDatabase database = earlierDatabase.advanceTo(federation, source);
+    Supplier<OwnerDatabase> database = earlierDatabase.advanceTo(federation, source);
 
     log = CommitLogs.connectAsFollower(federation, topology, transport);
     sources = new RemoteSources(federation, topology, transport);

@@ -1,8 +1,11 @@
 package io.docfed.capture;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.capture.amendment.DivergenceException;
 import io.docfed.capture.amendment.OwnerAmendments;
+import io.docfed.capture.amendment.RecordRetention;
 import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.CaptureStatus;
 import io.docfed.model.Deadline;
@@ -27,6 +30,7 @@ public final class CaptureService implements AutoCloseable {
   private static final Duration DIVERGED_RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(2);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETENTION_INTERVAL = Duration.ofMinutes(1);
 
   /** After this many failures in a row, a node lets another replica try. */
   private static final int FAILURES_PER_LEASE = 10;
@@ -38,6 +42,8 @@ public final class CaptureService implements AutoCloseable {
   private final Thread renewalThread;
   private final Thread expiryThread;
   private final Thread monitorThread;
+  private final Thread retentionThread;
+  private final Thread verificationThread;
   private final BooleanSupplier isShardLost;
   private final EarlierDatabase earlierDatabase;
   private volatile boolean mayNeedReset;
@@ -71,6 +77,12 @@ public final class CaptureService implements AutoCloseable {
     expiryThread =
         Thread.ofPlatform().daemon().name("prepared-transactions").unstarted(this::expireAttempts);
     monitorThread = Thread.ofVirtual().name("mirror-monitor").unstarted(this::monitorMirror);
+    retentionThread = Thread.ofVirtual().name("record-retention").unstarted(this::expireRecords);
+    verificationThread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("mirror-verification")
+            .unstarted(new BackgroundVerification(environment, amendments));
   }
 
   /**
@@ -86,11 +98,18 @@ public final class CaptureService implements AutoCloseable {
       EarlierDatabase earlierDatabase) {
     CaptureService service =
         new CaptureService(environment, nodeName, hasStandby, isShardLost, earlierDatabase);
-    service.captureThread.start();
-    service.renewalThread.start();
-    service.expiryThread.start();
-    service.monitorThread.start();
+    service.listThreads().forEach(Thread::start);
     return service;
+  }
+
+  private List<Thread> listThreads() {
+    return List.of(
+        captureThread,
+        renewalThread,
+        expiryThread,
+        monitorThread,
+        retentionThread,
+        verificationThread);
   }
 
   OwnerAmendments getAmendments() {
@@ -105,15 +124,31 @@ public final class CaptureService implements AutoCloseable {
     }
   }
 
+  private void expireRecords() {
+    RecordRetention retention =
+        new RecordRetention(
+            environment.log(),
+            requireNonNull(environment.source().capture()).historyRetention(),
+            environment.lifetime());
+    while (environment.source().hasPreparedWrites() && !environment.lifetime().isExpired()) {
+      pause(RETENTION_INTERVAL);
+      try {
+        if (amendments.isStreaming() && !environment.lifetime().isExpired()) {
+          retention.deleteExpiredRecords(amendments.getWriter());
+        }
+      } catch (DocfedException e) {
+        LOG.debug("Cannot shorten the ledger of {} now: {}", environment.source(), e.getMessage());
+      }
+    }
+  }
+
   /** An idle source never reads its mirror, so the session itself would not notice a loss. */
   private void monitorMirror() {
     while (!environment.lifetime().isExpired()) {
       pause(MONITOR_INTERVAL);
       CaptureLease current = lease;
       mayNeedReset =
-          current != null
-              && current.getCheckpoint().position().length > 0
-              && isShardLost.getAsBoolean();
+          current != null && !current.getCheckpoint().isInitial() && isShardLost.getAsBoolean();
     }
   }
 
@@ -241,7 +276,7 @@ public final class CaptureService implements AutoCloseable {
   @Override
   public void close() {
     environment.lifetime().cancel();
-    for (Thread thread : List.of(captureThread, renewalThread, expiryThread, monitorThread)) {
+    for (Thread thread : listThreads()) {
       LockSupport.unpark(thread);
       Uninterruptibles.joinUninterruptibly(thread);
     }

@@ -1,10 +1,5 @@
 package io.docfed.capture;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import io.docfed.capture.amendment.AttemptRegistry;
 import io.docfed.capture.amendment.AttemptResolver;
 import io.docfed.capture.amendment.OwnerAmendments;
@@ -12,21 +7,13 @@ import io.docfed.capture.amendment.Reconciler;
 import io.docfed.capture.batch.Batch;
 import io.docfed.capture.mirror.BatchComparison;
 import io.docfed.capture.mirror.CaptureWriter;
-import io.docfed.capture.mirror.LoadWriter;
-import io.docfed.capture.mirror.MirrorReader;
-import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureStatus;
-import io.docfed.commitlog.capture.InvalidRow;
 import io.docfed.commitlog.capture.LeaderTime;
 import io.docfed.commitlog.capture.MirrorCondition;
-import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.catalog.FragmentView;
-import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
-import io.docfed.model.id.IdRange;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
@@ -37,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +45,6 @@ final class CaptureSession implements AutoCloseable {
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_EVENTS_PER_STEP = 20_000;
-  private static final int IDS_PER_REREAD = 1024;
   private static final Set<ErrorCode> TRANSIENT_CODES =
       Set.of(
           ErrorCode.SOURCE_UNREACHABLE,
@@ -71,18 +56,15 @@ final class CaptureSession implements AutoCloseable {
   private final CaptureLease lease;
   private final ChangeStream stream;
   private final Barriers barriers;
+  private final DocumentRereader reader;
   private final OwnerAmendments amendments;
   private final AttemptResolver resolver;
   private final AttemptRegistry attempts;
-  private final boolean hasOtherPartitions;
-  private BatchComparison.State state;
+  private final BatchCommitter committer;
   private Batch batch;
 
   /** Whether the log is known to have a position of this stream. */
   private boolean isPositionLogged;
-
-  /** Whether a request with a position of this stream has been sent, whatever its outcome. */
-  private boolean mayBePositionLogged;
 
   private boolean isScanning;
   private boolean isInTransaction;
@@ -100,7 +82,6 @@ final class CaptureSession implements AutoCloseable {
    */
   private @Nullable Set<DocumentId> unreadIds;
 
-  private IdList knownSharedIds = IdList.EMPTY;
   private long nextCommitNanos;
   private long nextStatusNanos;
 
@@ -117,7 +98,6 @@ final class CaptureSession implements AutoCloseable {
     this.amendments = amendments;
     this.environment = environment;
     this.lease = lease;
-    hasOtherPartitions = !environment.listOtherPartitions().isEmpty();
     Checkpoint checkpoint = lease.getCheckpoint();
     if (checkpoint.isOutdated()) {
       resynchronizationReason = "the cluster was restored from an incremental backup";
@@ -125,8 +105,9 @@ final class CaptureSession implements AutoCloseable {
           "Source {} needs a resynchronization: {}", environment.source(), resynchronizationReason);
     }
     position = checkpoint.position();
-    state = new BatchComparison.State(lease.readInitialCondition(), checkpoint.hiddenIds());
-    isPositionLogged = position.length > 0 && resynchronizationReason == null;
+    BatchComparison.State state =
+        new BatchComparison.State(lease.readInitialCondition(), checkpoint.hiddenIds());
+    isPositionLogged = !checkpoint.isInitial() && resynchronizationReason == null;
     isScanning = !isPositionLogged;
     resolver = amendments.bindCluster(checkpoint.clusterId());
     List<String> committedIds = resolver.resolveEarlierAttempts(checkpoint.attemptIds());
@@ -134,7 +115,9 @@ final class CaptureSession implements AutoCloseable {
     boolean hasLedger = reconciler.restoreAmendments();
     if (isScanning) {
       lease.setPhase(
-          isFirstLoad() ? CaptureStatus.Phase.LOADING : CaptureStatus.Phase.RESYNCHRONIZING,
+          checkpoint.isInitial()
+              ? CaptureStatus.Phase.LOADING
+              : CaptureStatus.Phase.RESYNCHRONIZING,
           Objects.requireNonNullElse(resynchronizationReason, lease.getStatus().detail()));
     }
     stream =
@@ -151,7 +134,9 @@ final class CaptureSession implements AutoCloseable {
           lease.getStatus().phase(), Objects.requireNonNullElse(resynchronizationReason, ""));
     }
     attempts = new AttemptRegistry(isScanning ? List.of() : committedIds, stream::wakeUp);
+    committer = new BatchCommitter(environment, lease, attempts, state);
     barriers = new Barriers(environment, stream, attempts);
+    reader = new DocumentRereader(environment, stream, barriers);
     batch = new Batch(environment.limits().batch(), isScanning);
     nextCommitNanos = environment.clock().getAsLong();
     nextStatusNanos = nextCommitNanos + STATUS_INTERVAL_NANOS;
@@ -166,10 +151,6 @@ final class CaptureSession implements AutoCloseable {
     }
   }
 
-  private boolean isFirstLoad() {
-    return lease.getCheckpoint().position().length == 0;
-  }
-
   /** Returns whether the log continues from this session's stream. */
   boolean isPositionLogged() {
     return isPositionLogged;
@@ -178,7 +159,7 @@ final class CaptureSession implements AutoCloseable {
   /** Reads some rows or events, and commits the batch if that is due. */
   void runStep() {
     lease.checkHeld();
-    if (isPositionLogged && state.condition().isAvailable()) {
+    if (isPositionLogged && committer.getState().condition().isAvailable()) {
       amendments.beginSession(attempts);
     }
     barriers.emitIfDue();
@@ -195,13 +176,15 @@ final class CaptureSession implements AutoCloseable {
       isScanning = false;
       LOG.info(
           "Source {} has read {} MB of rows", environment.source(), batch.getByteCount() >> 20);
-      barriers.requireBarrier();
+      barriers.emitBarrier();
+      barriers.requireLastBarrier();
     }
     receiveEvents();
     if (hasNewBarrier && !isInTransaction) {
       serveWaiters();
     }
-    if (isCommittable() && getNanosUntil(nextCommitNanos) <= 0) {
+    // A batch whose reads have been rewound must commit before it receives further events.
+    for (int pass = 0; pass < 2 && isCommittable() && getNanosUntil(nextCommitNanos) <= 0; pass++) {
       commitBatch();
     }
   }
@@ -238,7 +221,7 @@ final class CaptureSession implements AutoCloseable {
         isScanning ? 0 : isCommittable() ? getNanosUntil(nextCommitNanos) : MAX_POLL_NANOS;
     Duration timeout = Duration.ofNanos(Math.clamp(waitNanos, 0, MAX_POLL_NANOS));
     for (int eventCount = 1; ; eventCount++) {
-      ChangeEvent event = stream.pollEvent(eventCount == 1 ? timeout : Duration.ZERO);
+      ChangeEvent event = reader.pollEvent(eventCount == 1 ? timeout : Duration.ZERO);
       if (event == null) {
         return;
       }
@@ -266,7 +249,7 @@ final class CaptureSession implements AutoCloseable {
         if (unreadIds != null
             && id != null
             && upsert.key().isHeader()
-            && state.mayHaveHiddenItems(id)) {
+            && committer.getState().mayHaveHiddenItems(id)) {
           unreadIds.add(id);
         }
       }
@@ -285,7 +268,7 @@ final class CaptureSession implements AutoCloseable {
       case ChangeEvent.Barrier barrier -> receiveToken(barrier.token());
       case ChangeEvent.Commit commit -> {
         position = commit.position();
-        if (!isPositionLogged && !mayBePositionLogged) {
+        if (!isPositionLogged && !committer.mayBePositionLogged()) {
           // Nothing depends on the slot yet, and a long scan would otherwise lose it.
           stream.acknowledge(position);
         }
@@ -324,7 +307,9 @@ final class CaptureSession implements AutoCloseable {
     IdList incompleteIds;
     try {
       incompleteIds =
-          unreadIds == null || unreadIds.isEmpty() ? compareAndCommit() : IdList.copyOf(unreadIds);
+          unreadIds == null || unreadIds.isEmpty()
+              ? committer.compareAndCommit(batch, new BatchCommitter.Progress(position, freshAsOf))
+              : IdList.copyOf(unreadIds);
     } catch (CaptureWriter.ConflictException _) {
       return;
     } catch (DocfedException e) {
@@ -341,14 +326,13 @@ final class CaptureSession implements AutoCloseable {
       LOG.info("Source {} has committed the rows that it has read", environment.source());
     }
     isPositionLogged = true;
-    attempts.recordCommit(state.condition());
+    MirrorCondition condition = committer.getState().condition();
+    attempts.recordCommit(condition);
     stream.acknowledge(position);
     batch.close();
     batch = new Batch(environment.limits().batch(), false);
     freshAsOf = null;
     unreadIds = null;
-    knownSharedIds = IdList.EMPTY;
-    MirrorCondition condition = state.condition();
     if (condition.hasUnlistedRows()
         && condition.invalidRows().size() <= MirrorCondition.MAX_INVALID_ROWS / 2) {
       throw new ContinuityException(
@@ -373,142 +357,9 @@ final class CaptureSession implements AutoCloseable {
     isPostponed = true;
   }
 
-  /**
-   * Returns the documents that the batch lacks rows of. If there are none, it has been committed.
-   */
-  private IdList compareAndCommit() {
-    if (batch.isEmpty() && state.condition().isAvailable()) {
-      lease.setPhase(CaptureStatus.Phase.STREAMING, "");
-      lease.commit(createCheckpoint(state), freshAsOf, null);
-      return IdList.EMPTY;
-    }
-    if (isFirstLoad()) {
-      return loadAndCommit();
-    }
-    MirrorReader mirror = new MirrorReader(environment);
-    if (!state.condition().isAvailable()) {
-      withholdSharedIds(mirror);
-    }
-    CaptureWriter writer =
-        new CaptureWriter(
-            environment,
-            lease::uploadChunk,
-            batch.isFullScan()
-                ? "resynchronized with its database; earlier changes may be missing"
-                : "changed in its database");
-    BatchComparison.Result result =
-        new BatchComparison(
-                environment.source(),
-                batch,
-                IdRange.ALL,
-                mirror,
-                writer,
-                state,
-                hasOtherPartitions,
-                knownSharedIds)
-            .compareRows();
-    if (result.incompleteIds().isEmpty()) {
-      commitResult(result, writer.finish(), true);
-    }
-    return result.incompleteIds();
-  }
-
-  private IdList loadAndCommit() {
-    LoadWriter writer = new LoadWriter(environment);
-    boolean isCommitted = false;
-    try {
-      BatchComparison.Result result = writer.stageBatch(batch, state);
-      if (result.incompleteIds().isEmpty()) {
-        commitResult(result, writer.finish(), !hasOtherPartitions);
-        isCommitted = true;
-      }
-      return result.incompleteIds();
-    } finally {
-      writer.close(isCommitted);
-    }
-  }
-
-  private void commitResult(
-      BatchComparison.Result result, CommitRecord.@Nullable Body body, boolean isAvailable) {
-    MirrorCondition condition = result.state().condition().withAvailability(isAvailable);
-    boolean changesCondition = isFirstLoad() || !condition.equals(state.condition());
-    BatchComparison.State next = new BatchComparison.State(condition, result.state().hiddenIds());
-    CaptureRequest.Change change =
-        body == null && !changesCondition
-            ? null
-            : new CaptureRequest.Change(
-                Objects.requireNonNullElseGet(body, this::createFence),
-                result.checkedSnapshot(),
-                changesCondition ? condition : null);
-    lease.setPhase(isAvailable ? CaptureStatus.Phase.STREAMING : CaptureStatus.Phase.LOADING, "");
-    mayBePositionLogged = true;
-    lease.commit(createCheckpoint(next), freshAsOf, change);
-    if (changesCondition) {
-      logNewInvalidRows(condition);
-    }
-    state = next;
-  }
-
-  private Checkpoint createCheckpoint(BatchComparison.State next) {
-    return new Checkpoint(
-        lease.getCheckpoint().clusterId(),
-        position,
-        next.hiddenIds(),
-        attempts.listForCheckpoint(),
-        false);
-  }
-
-  /** A new condition needs a commit number of its own. */
-  private CommitRecord.Body createFence() {
-    return new CommitRecord.Fence(
-        "",
-        environment.federation().getShards(environment.source()).stream()
-            .map(Shard::getName)
-            .collect(Collectors.toSet()),
-        IdRange.empty(environment.federation().getSchema().identityType()));
-  }
-
-  private void logNewInvalidRows(MirrorCondition condition) {
-    for (InvalidRow row :
-        Sets.difference(
-            Set.copyOf(condition.invalidRows()), Set.copyOf(state.condition().invalidRows()))) {
-      LOG.warn(
-          "Document {} has an invalid row: {}",
-          Objects.requireNonNullElse(row.key().id(), row.key().unmappedText()),
-          row.problem());
-    }
-  }
-
-  /**
-   * Compares the ids of a first load with the other partitions. Those have seen the load since its
-   * commit, so no further id can become shared.
-   */
-  private void withholdSharedIds(MirrorReader mirror) {
-    knownSharedIds =
-        IdList.unionAll(
-            Lists.newArrayList(Iterators.transform(mirror.listIdPages(), mirror::findSharedIds)));
-    for (DocumentId id : knownSharedIds) {
-      batch.touchHeader(id, environment.source().views().getFirst().fields());
-    }
-  }
-
   /** Admits the withheld headers whose ids the other partitions have given up. */
   private void retrySharedIds() {
-    IdList ids =
-        IdList.copyOf(
-            state.condition().invalidRows().stream()
-                .filter(InvalidRow::hasSharedId)
-                .map(row -> requireNonNull(row.key().id()))
-                .toList());
-    if (ids.isEmpty()) {
-      return;
-    }
-    try {
-      ids = ids.subtract(new MirrorReader(environment).findSharedIds(ids));
-    } catch (DocfedException e) {
-      LOG.debug("Cannot compare the withheld ids of {}: {}", environment.source(), e.getMessage());
-      return;
-    }
+    IdList ids = committer.findReleasedIds();
     if (!ids.isEmpty()) {
       stream.verifyContinuity();
       rereadDocuments(ids);
@@ -518,12 +369,7 @@ final class CaptureSession implements AutoCloseable {
   /** The reads must see all transactions of the batch, or they would overwrite newer values. */
   private void rereadDocuments(IdList ids) {
     attempts.recordRead(ids);
-    for (IdList part : ids.partition(IDS_PER_REREAD)) {
-      for (FragmentView view : environment.source().views()) {
-        stream.readRows(view.fragment().index(), part, batch::addRereadRow);
-      }
-    }
-    barriers.requireBarrier();
+    reader.readDocuments(ids, batch);
   }
 
   @Override

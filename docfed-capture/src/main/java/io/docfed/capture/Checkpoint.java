@@ -28,9 +28,14 @@ public record Checkpoint(
   /** Returns the checkpoint from which capture resynchronizes, whatever its database holds. */
   public static byte[] invalidate(byte[] encoded) {
     Checkpoint old = decode(encoded);
-    return old.position.length == 0
+    return old.isInitial()
         ? encoded
         : new Checkpoint(old.clusterId, old.position, IdRange.ALL, old.attemptIds, true).encode();
+  }
+
+  /** Returns whether the first load has not been committed. */
+  boolean isInitial() {
+    return position.length == 0;
   }
 
   byte[] encode() {

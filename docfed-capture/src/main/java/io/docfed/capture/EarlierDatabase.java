@@ -2,12 +2,14 @@ package io.docfed.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoreConfig;
 import io.docfed.source.capture.CaptureProvider;
 import io.docfed.source.capture.OwnerDatabase;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,28 +22,31 @@ public final class EarlierDatabase {
   private static final Logger LOG = LoggerFactory.getLogger(EarlierDatabase.class);
 
   private @Nullable StoreConfig currentConfig;
-  private @Nullable OwnerDatabase current;
-  private @Nullable OwnerDatabase earlier;
+  private @Nullable Supplier<OwnerDatabase> current;
+  private @Nullable Supplier<OwnerDatabase> earlier;
 
-  /** Returns the database of a new definition. */
-  synchronized OwnerDatabase advanceTo(Federation federation, Source source) {
+  /**
+   * Returns the database of a new definition. Its options are read on first use, so that the
+   * source's status reports a problem with them.
+   */
+  synchronized Supplier<OwnerDatabase> advanceTo(Federation federation, Source source) {
     StoreConfig config = requireNonNull(source.capture()).database();
     if (currentConfig != null && !currentConfig.equals(config)) {
       earlier = currentConfig.type().equals(config.type()) ? current : null;
     }
     currentConfig = config;
-    current = CaptureProvider.forSource(federation.getSchema(), source);
+    current = Suppliers.memoize(() -> CaptureProvider.forSource(federation.getSchema(), source));
     return current;
   }
 
   /** The checkpoint is one that the present database has continued from. Tries only once. */
   void dropStream(Checkpoint checkpoint) {
-    OwnerDatabase database = takeEarlier();
+    Supplier<OwnerDatabase> database = takeEarlier();
     if (database != null) {
       Thread.startVirtualThread(
           () -> {
             try {
-              database.dropIdleStreams(checkpoint.clusterId(), checkpoint.position());
+              database.get().dropIdleStreams(checkpoint.clusterId(), checkpoint.position());
             } catch (DocfedException e) {
               LOG.warn(
                   "Cannot drop the stream of an earlier database; run `docfed source release` with the earlier file: {}",
@@ -51,8 +56,8 @@ public final class EarlierDatabase {
     }
   }
 
-  private synchronized @Nullable OwnerDatabase takeEarlier() {
-    OwnerDatabase database = earlier;
+  private synchronized @Nullable Supplier<OwnerDatabase> takeEarlier() {
+    Supplier<OwnerDatabase> database = earlier;
     earlier = null;
     return database;
   }

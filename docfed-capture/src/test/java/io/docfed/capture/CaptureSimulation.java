@@ -2,7 +2,6 @@ package io.docfed.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import io.docfed.capture.amendment.DivergenceException;
 import io.docfed.capture.amendment.OwnerAmendments;
@@ -10,15 +9,9 @@ import io.docfed.capture.batch.Batch;
 import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.Decision;
-import io.docfed.commitlog.capture.CaptureChunk;
 import io.docfed.commitlog.capture.CaptureLog;
 import io.docfed.commitlog.capture.CaptureRequest;
-import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.capture.CaptureStatus;
-import io.docfed.commitlog.capture.CommittedAttempt;
-import io.docfed.commitlog.capture.InvalidRow;
-import io.docfed.commitlog.capture.MirrorCondition;
-import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -26,39 +19,37 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
-import io.docfed.model.change.RowChange;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
-import io.docfed.model.schema.Schema;
-import io.docfed.model.value.Row;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.TableReader;
 import io.docfed.source.wire.OwnerCall.Reconcile;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Runs the real sessions, leases and log state machine for two partitions and an item source, with
  * two competing nodes each. During any call of one node, owners commit, other nodes take steps, and
  * the call may fail. Requests to the log are lost, repeated and delayed.
  */
-final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
+final class CaptureSimulation implements SimulatedAttempt.Cluster {
   /** A safeguard that a run lacks, to show that the checks notice. */
   enum Defect {
     NONE,
     SKIPS_BARRIER,
+    SKIPS_VERIFICATION,
+    REPORTS_UPDATES_AS_INSERTS,
     TRUSTS_POSITION,
     IGNORES_SEQUENCE,
     IGNORES_OTHER_PARTITIONS,
@@ -67,9 +58,7 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
     KEEPS_LEDGER_IN_RESTORE
   }
 
-  /** An attempt's part that the log has committed while the source followed this slot. */
-  private record CommittedPart(Source source, int slot, String attemptId, DocumentChange change) {}
-
+  private static final int MAX_LOST_ATTEMPT_COUNT = 4;
   private static final Deadline NO_DEADLINE = Deadline.createUnlimited();
   private static final Federation FEDERATION =
       FederationLoader.parse(
@@ -94,23 +83,22 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
   private final SimulatedMirrors mirrors =
       new SimulatedMirrors(FEDERATION, log, this::interruptCall);
   private final Map<Source, SimulatedDatabase> databases = new LinkedHashMap<>();
+  private final SimulationChecker checker =
+      new SimulationChecker(log.getCaptureLog(), mirrors, databases);
   private final List<Node> nodes = new ArrayList<>();
   private final List<Supplier<Decision>> delayedRequests = new ArrayList<>();
   private final boolean hasAmendments;
   private final List<SimulatedAttempt> attempts = new ArrayList<>();
-  private final List<CommittedPart> committedParts = new ArrayList<>();
-
-  /** The sources whose databases' uncommitted amendments an operator has accepted. */
-  private final Set<Source> sourcesWithNewerAmendments = new HashSet<>();
-
   private int divergenceCount;
   private long nextSharedId = 10_000;
   private boolean hasPassedEarly;
+  private boolean hasUnloggedWrites;
   private boolean injectsFaults = true;
+  private Runnable ownerTraffic = () -> {};
   private long nanos;
 
   /** A node's part of {@link CaptureService}, with random timeouts. */
-  private final class Node {
+  private final class Node implements MirrorVerifier.Pacer {
     final CaptureEnvironment environment;
     final OwnerAmendments amendments;
     CaptureLease lease;
@@ -129,7 +117,7 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
         if (session == null) {
           lease =
               CaptureLease.acquire(
-                  environment, readState(environment.source()), CaptureStatus.INITIAL);
+                  environment, checker.readState(environment.source()), CaptureStatus.INITIAL);
           if (injectsFaults && random.nextInt(20) == 0) {
             MirrorReset.commitReset(environment, lease);
             return;
@@ -142,6 +130,9 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
         session.runStep();
         resynchronizationReason = session.isPositionLogged() ? null : resynchronizationReason;
       } catch (ContinuityException e) {
+        assertThat(e.getMessage().contains("sql_log_bin") && !hasUnloggedWrites)
+            .as("a verification has found a difference without a cause")
+            .isFalse();
         resynchronizationReason = e.getMessage();
         stopSession();
       } catch (DivergenceException _) {
@@ -154,14 +145,51 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
       }
     }
 
+    void verifyMirror() {
+      try (TableReader reader =
+          environment.database().openVerificationReader(NO_DEADLINE).orElseThrow()) {
+        new MirrorVerifier(environment, amendments, this).runPass(reader);
+      } catch (DocfedException _) {
+        // The node does not stream, or a fault has interrupted the pass.
+      }
+    }
+
+    @Override
+    public void pauseAfterRead() {}
+
+    @Override
+    public void awaitBarrier(CompletableFuture<Boolean> barrier) {
+      for (int step = 0; step < 30 && !barrier.isDone(); step++) {
+        if (injectsFaults) {
+          runRandomNode();
+        }
+        nanos += TimeUnit.MILLISECONDS.toNanos(20);
+        runStep();
+      }
+      if (!barrier.isDone() || barrier.isCompletedExceptionally()) {
+        throw new DocfedException(ErrorCode.TIMEOUT, "the barrier has not passed");
+      }
+    }
+
     void actAsOperator() {
       Reconcile.Action action = Reconcile.Action.values()[random.nextInt(3)];
       boolean keepsNewer = random.nextBoolean();
+      boolean includesUnlisted = random.nextInt(4) == 0;
       if (keepsNewer) {
-        sourcesWithNewerAmendments.add(environment.source());
+        checker.allowNewerAmendments(environment.source());
       }
       try {
-        var _ = amendments.serveCall(new Reconcile(action, List.of(), keepsNewer));
+        SimulatedDatabase database = databases.get(environment.source());
+        int earlierCount = database.countSettledAttempts();
+        var _ =
+            amendments.serveCall(new Reconcile(action, List.of(), includesUnlisted, keepsNewer));
+        // With faults, other nodes run during the call.
+        assertThat(
+                injectsFaults || includesUnlisted
+                    ? 0
+                    : database.countSettledAttempts() - earlierCount)
+            .as("the attempts that one decision has settled")
+            .isLessThanOrEqualTo(MAX_LOST_ATTEMPT_COUNT);
       } catch (DocfedException _) {
         // The source stays diverged.
       }
@@ -184,20 +212,35 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
   }
 
   CaptureSimulation(long seed, Defect defect, boolean hasAmendments, Path directory) {
+    this(seed, defect, hasAmendments, new Batch.Settings(directory, 6000));
+  }
+
+  CaptureSimulation(long seed, Defect defect, boolean hasAmendments, Batch.Settings batchSettings) {
     this.hasAmendments = hasAmendments;
     this.defect = defect;
     random = new Random(seed);
+    CaptureLog captureLog =
+        new FaultyCaptureLog(log.getCaptureLog(), defect, this::sendRequest, this::checkCommit);
     CommitLog faultyLog =
         Reflection.newProxy(
             CommitLog.class,
             (_, method, arguments) ->
-                method.getName().equals("getCaptureLog") ? this : method.invoke(log, arguments));
+                method.getName().equals("getCaptureLog")
+                    ? captureLog
+                    : method.invoke(log, arguments));
     CaptureEnvironment.Limits limits =
         new CaptureEnvironment.Limits(
-            new Batch.Settings(directory, 6000), 4000, 400, 150, 3, 2, Runnable::run);
+            batchSettings,
+            batchSettings.maxHeapBytes() * 2 / 3,
+            400,
+            150,
+            3,
+            MAX_LOST_ATTEMPT_COUNT,
+            2,
+            Runnable::run);
     for (Source source : FEDERATION.getSources()) {
       SimulatedDatabase database =
-          new SimulatedDatabase(source, random, this::interruptCall, defect);
+          new SimulatedDatabase(source, random, this::interruptDatabaseCall, defect);
       databases.put(source, database);
       IntStream.range(0, random.nextInt(10)).forEach(_ -> database.commitRandomTransaction());
       for (int i = 0; i < 2; i++) {
@@ -206,7 +249,7 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
                 new CaptureEnvironment(
                     FEDERATION,
                     source,
-                    database,
+                    () -> database,
                     faultyLog,
                     mirrors,
                     mirrors,
@@ -230,16 +273,77 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
       delayedRequests.clear();
       for (int step = 0; step < 600; step++) {
         nanos += TimeUnit.MILLISECONDS.toNanos(100);
+        if (hasAmendments && step == 250) {
+          drawDatabase().restoreLedger();
+        }
         nodes.get(step % 3 * 2).runStep();
         nodes.get(step % nodes.size()).amendments.expireAttempts();
       }
-      databases.keySet().forEach(this::checkConverged);
+      databases.keySet().forEach(checker::checkConverged);
+      repairUnloggedWrites();
       assertThat(hasPassedEarly)
           .as("a barrier has passed before a change of its document")
           .isFalse();
       return mirrors.getBulkCaptureCount();
     } finally {
       nodes.forEach(Node::stopSession);
+    }
+  }
+
+  private void repairUnloggedWrites() {
+    Node node = nodes.get(2 * random.nextInt(databases.size()));
+    hasUnloggedWrites = true;
+    databases.get(node.environment.source()).commitUnloggedTransaction();
+    if (defect != Defect.SKIPS_VERIFICATION) {
+      node.verifyMirror();
+    }
+    for (int step = 0; step < 60; step++) {
+      nanos += TimeUnit.MILLISECONDS.toNanos(100);
+      node.runStep();
+    }
+    checker.checkConverged(node.environment.source());
+  }
+
+  /**
+   * Runs one node without faults. Every tenth id has an item without a header. In each call of the
+   * database, the owner inserts a header, gives the previous one an item, and updates both rows of
+   * the one before, each in its own transaction.
+   *
+   * @return the count of inserted headers that the mirror lacks at the end
+   */
+  long runWithHeaderInserts(int headerCount) {
+    injectsFaults = false;
+    Node node = nodes.getFirst();
+    Source source = node.environment.source();
+    SimulatedDatabase database = databases.get(source);
+    int itemIndex = source.views().getLast().fragment().index();
+    long firstId = nextSharedId;
+    for (long id = firstId; id < firstId + 2L * headerCount; id += 10) {
+      database.writeRow(RowKey.of(DocumentId.of(id), itemIndex, 1L));
+    }
+    try {
+      while (!checker.readCondition(source).isAvailable()) {
+        nanos += TimeUnit.MILLISECONDS.toNanos(100);
+        node.runStep();
+      }
+      ownerTraffic =
+          () -> {
+            long id = nextSharedId++;
+            database.writeRow(RowKey.ofHeader(DocumentId.of(id)));
+            database.writeRow(RowKey.of(DocumentId.of(id - 1), itemIndex, 2L));
+            database.writeRow(RowKey.ofHeader(DocumentId.of(id - 2)));
+            database.writeRow(RowKey.of(DocumentId.of(id - 2), itemIndex, 2L));
+          };
+      while (nextSharedId < firstId + headerCount) {
+        nanos += TimeUnit.MILLISECONDS.toNanos(100);
+        node.runStep();
+      }
+      Set<RowKey> mirrorKeys = mirrors.readRows(source).keySet();
+      return LongStream.range(firstId, nextSharedId)
+          .filter(id -> !mirrorKeys.contains(RowKey.ofHeader(DocumentId.of(id))))
+          .count();
+    } finally {
+      node.stopSession();
     }
   }
 
@@ -262,7 +366,7 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
   }
 
   int countCommittedParts() {
-    return committedParts.size();
+    return checker.countCommittedParts();
   }
 
   /** An attempt that is not put back has lost its mediator. */
@@ -274,7 +378,8 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
               .filter(source -> mirrors.readRows(source).containsKey(RowKey.ofHeader(id)))
               .findFirst()
               .orElse(null);
-      if (databases.keySet().stream().allMatch(source -> readCondition(source).isAvailable())) {
+      if (databases.keySet().stream()
+          .allMatch(source -> checker.readCondition(source).isAvailable())) {
         attempts.add(
             new SimulatedAttempt(
                 FEDERATION,
@@ -310,7 +415,8 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
           node.requestBarrier(id)
               .thenRun(
                   () -> {
-                    byte[] position = Checkpoint.decode(readState(source).checkpoint()).position();
+                    byte[] position =
+                        Checkpoint.decode(checker.readState(source).checkpoint()).position();
                     hasPassedEarly |=
                         position.length > 0 && database.lacksChange(position, id, transactionCount);
                   });
@@ -329,19 +435,10 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
         () -> {
           Decision decision = log.commitAmendments(batch, NO_DEADLINE);
           if (decision instanceof Decision.Accepted) {
-            changes.forEach(
-                (source, change) ->
-                    committedParts.add(
-                        new CommittedPart(source, readSlot(source), batch.attemptId(), change)));
-            changes.keySet().forEach(this::checkMirror);
+            checker.recordAttempt(batch.attemptId(), changes);
           }
           return decision;
         });
-  }
-
-  private int readSlot(Source source) {
-    byte[] position = Checkpoint.decode(readState(source).checkpoint()).position();
-    return position.length == 0 ? 0 : SimulatedDatabase.getSlot(position);
   }
 
   /** Acts as an operator who commits or rolls back a prepared transaction by hand. */
@@ -350,7 +447,11 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
     SimulatedWriter writer = databases.get(source).openWriter();
     writer.dropOpenTransactions();
     for (String name : writer.listPreparedNames()) {
-      writer.endPrepared(name, random.nextBoolean());
+      boolean commits = random.nextBoolean();
+      writer.endPrepared(name, commits);
+      if (!commits) {
+        databases.get(source).recordLoss(name);
+      }
     }
   }
 
@@ -383,15 +484,22 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
       case 10, 11, 12, 13, 14, 15 -> {
         DocumentId id = DocumentId.of(nextSharedId++);
         List.of("north", "south")
-            .forEach(name -> databases.get(FEDERATION.findSource(name)).insertHeader(id));
+            .forEach(
+                name -> databases.get(FEDERATION.findSource(name)).writeRow(RowKey.ofHeader(id)));
       }
       case 2 -> drawDatabase().rewriteRows();
+      case 16, 17, 18, 19, 20, 21 -> nodes.get(random.nextInt(nodes.size())).verifyMirror();
       case 3, 4 -> nodes.get(random.nextInt(nodes.size())).stopSession();
       default -> {}
     }
     if (!delayedRequests.isEmpty() && random.nextInt(3) == 0) {
       var _ = delayedRequests.remove(random.nextInt(delayedRequests.size())).get();
     }
+  }
+
+  private void interruptDatabaseCall() {
+    ownerTraffic.run();
+    interruptCall();
   }
 
   private void interruptCall() {
@@ -409,6 +517,12 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
     }
   }
 
+  private void checkCommit(CaptureRequest request) {
+    if (injectsFaults || request.change() != null) {
+      checker.checkMirror(FEDERATION.findSource(request.sourceName()));
+    }
+  }
+
   private Decision sendRequest(Supplier<Decision> request) {
     interruptCall();
     int choice = injectsFaults ? random.nextInt(100) : -1;
@@ -420,193 +534,5 @@ final class CaptureSimulation implements CaptureLog, SimulatedAttempt.Cluster {
       throw new DocfedException(ErrorCode.COMMIT_LOG_UNAVAILABLE, "the outcome is unknown");
     }
     return choice == 2 ? request.get() : decision;
-  }
-
-  @Override
-  public Decision commitCapture(CaptureRequest request, Deadline deadline) {
-    return sendRequest(
-        () -> {
-          Decision decision = log.getCaptureLog().commitCapture(applyDefect(request), deadline);
-          if (injectsFaults || request.change() != null) {
-            checkMirror(FEDERATION.findSource(request.sourceName()));
-          }
-          return decision;
-        });
-  }
-
-  private CaptureRequest applyDefect(CaptureRequest request) {
-    CaptureRequest.Change change = request.change();
-    return new CaptureRequest(
-        request.sourceName(),
-        defect == Defect.IGNORES_SEQUENCE
-            ? readState(FEDERATION.findSource(request.sourceName())).sequence()
-            : request.sequence(),
-        request.requestId(),
-        request.holderId(),
-        request.definitionVersion(),
-        request.checkpoint(),
-        request.status(),
-        request.freshAsOf(),
-        defect == Defect.IGNORES_OTHER_PARTITIONS && change != null
-            ? new CaptureRequest.Change(change.body(), CaptureRequest.UNCHECKED, change.condition())
-            : change);
-  }
-
-  @Override
-  public Decision uploadChunk(CaptureChunk chunk, Deadline deadline) {
-    return sendRequest(() -> log.getCaptureLog().uploadChunk(chunk, deadline));
-  }
-
-  @Override
-  public Map<String, CaptureState> readStates(Deadline deadline) {
-    return log.getCaptureLog().readStates(deadline);
-  }
-
-  @Override
-  public Map<String, MirrorHead> readHeads(long snapshot, Deadline deadline) {
-    return log.getCaptureLog().readHeads(snapshot, deadline);
-  }
-
-  @Override
-  public List<CommittedAttempt> readAttempts(
-      String sourceName, long firstNumber, Deadline deadline) {
-    List<CommittedAttempt> page =
-        log.getCaptureLog().readAttempts(sourceName, firstNumber, deadline);
-    return page.subList(0, Math.min(3, page.size()));
-  }
-
-  @Override
-  public long readHistoryId(Deadline deadline) {
-    return log.getCaptureLog().readHistoryId(deadline);
-  }
-
-  @Override
-  public MirrorCondition readCondition(String sourceName, MirrorHead head, Deadline deadline) {
-    return log.getCaptureLog().readCondition(sourceName, head, deadline);
-  }
-
-  private CaptureState readState(Source source) {
-    return readStates(NO_DEADLINE).getOrDefault(source.name(), CaptureState.INITIAL);
-  }
-
-  private MirrorCondition readCondition(Source source) {
-    return readCondition(source.name(), readState(source).head(), NO_DEADLINE);
-  }
-
-  /** L1, L4 and L6: the mirror and its invalid rows are the database after the logged position. */
-  private void checkMirror(Source source) {
-    byte[] position = Checkpoint.decode(readState(source).checkpoint()).position();
-    if (position.length > 0) {
-      assertThat(databases.get(source).retainsChangesAfter(position))
-          .as("the slot of %s is not ahead of the log", source)
-          .isTrue();
-      checkRows(source, computeExpectedRows(source, position));
-      checkAmendments(source, databases.get(source).findTransaction(position), readSlot(source));
-    }
-    List<RowKey> headers =
-        databases.keySet().stream()
-            .filter(
-                partition -> partition.views().size() > 1 && readCondition(partition).isAvailable())
-            .flatMap(
-                partition -> mirrors.readRows(partition).keySet().stream().filter(RowKey::isHeader))
-            .toList();
-    assertThat(headers).as("the headers of the available partitions").doesNotHaveDuplicates();
-  }
-
-  /**
-   * D1 and D2: a mirror that has resynchronized has each earlier amendment, unless an operator has
-   * discarded it, and no mirror has an aborted one, unless an operator has accepted it.
-   */
-  private void checkAmendments(Source source, SimulatedDatabase.Transaction last, int slot) {
-    Set<String> attemptIds =
-        last.preparedNames().stream()
-            .map(name -> SimulatedDatabase.parseAttemptId(name))
-            .collect(Collectors.toCollection(HashSet::new));
-    for (CommittedPart part : committedParts) {
-      if (part.source().equals(source)) {
-        assertThat(
-                attemptIds.remove(part.attemptId())
-                    || part.slot() == slot
-                    || part.change().rows().isEmpty())
-            .as("the mirror of %s has %s", source, part)
-            .isTrue();
-      }
-    }
-    if (!sourcesWithNewerAmendments.contains(source)) {
-      assertThat(last.ledger().keySet())
-          .as("the aborted attempts in the mirror of %s", source)
-          .noneMatch(name -> attemptIds.contains(SimulatedDatabase.parseAttemptId(name)));
-    }
-  }
-
-  /** L1 and L3: adds the committed amendments whose transactions follow the position. */
-  private SortedMap<RowKey, Row> computeExpectedRows(Source source, byte[] position) {
-    SimulatedDatabase.Transaction last = databases.get(source).findTransaction(position);
-    SortedMap<RowKey, Row> rows = new TreeMap<>(last.rows());
-    for (CommittedPart part : committedParts) {
-      if (part.source().equals(source)
-          && part.slot() == SimulatedDatabase.getSlot(position)
-          && last.preparedNames().stream()
-              .noneMatch(name -> SimulatedDatabase.parseAttemptId(name).equals(part.attemptId()))) {
-        for (RowChange row : part.change().rows()) {
-          rows.compute(
-              RowKey.ofChange(part.change().id(), row),
-              (key, _) ->
-                  row.after() != null && key.isHeader()
-                      ? row.after().with(Schema.VERSION_FIELD, null)
-                      : row.after());
-        }
-      }
-    }
-    return rows;
-  }
-
-  private void checkRows(Source source, SortedMap<RowKey, Row> ownerRows) {
-    List<InvalidRow> invalidRows = readCondition(source).invalidRows();
-    Set<RowKey> sharedKeys =
-        invalidRows.stream()
-            .filter(InvalidRow::hasSharedId)
-            .map(InvalidRow::key)
-            .collect(Collectors.toSet());
-    SortedMap<RowKey, Row> expectedRows = new TreeMap<>();
-    List<RowKey> expectedInvalidKeys = new ArrayList<>();
-    ownerRows.forEach(
-        (key, row) -> {
-          boolean isSelected =
-              key.isHeader()
-                  ? row.get(1).equals(source.name())
-                  : source.views().size() == 1
-                      || expectedRows.containsKey(RowKey.ofHeader(key.id()));
-          if (isSelected && (SimulatedDatabase.isInvalid(key, row) || sharedKeys.contains(key))) {
-            expectedInvalidKeys.add(key);
-          } else if (isSelected) {
-            expectedRows.put(key, row);
-          }
-        });
-    assertThat(mirrors.readRows(source)).as("the mirror of %s", source).isEqualTo(expectedRows);
-    assertThat(Lists.transform(invalidRows, InvalidRow::key))
-        .as("the invalid rows of %s", source)
-        .isEqualTo(expectedInvalidKeys);
-  }
-
-  private void checkConverged(Source source) {
-    MirrorCondition condition = readCondition(source);
-    assertThat(condition.isAvailable()).as("%s is available", source).isTrue();
-    checkRows(source, databases.get(source).getRows());
-    assertThat(databases.get(source).openWriter().hasTransactions())
-        .as("%s has a leftover transaction", source)
-        .isFalse();
-    assertThat(committedParts)
-        .filteredOn(part -> part.source().equals(source) && !part.change().rows().isEmpty())
-        .allMatch(
-            part -> databases.get(source).hasCommitted(part.attemptId()), "is in the database");
-    for (InvalidRow row : condition.invalidRows()) {
-      assertThat(
-              !row.hasSharedId()
-                  || databases.keySet().stream()
-                      .anyMatch(other -> mirrors.readRows(other).containsKey(row.key())))
-          .as("another partition holds the withheld %s", row.key())
-          .isTrue();
-    }
   }
 }

@@ -3,6 +3,7 @@ package io.docfed.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.docfed.capture.batch.Batch;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -35,6 +36,21 @@ class CaptureSimulationTest {
                 .sum())
         .isGreaterThan(5 * SEED_COUNT);
     assertThat(divergenceCount).hasValueGreaterThan(SEED_COUNT / 4);
+  }
+
+  @Test
+  void mirrorFollowsHeadersThatKeepArrivingAmongItemsWithoutOne() {
+    for (int seed = 0; seed < 3; seed++) {
+      assertThat(
+              new CaptureSimulation(
+                      seed,
+                      CaptureSimulation.Defect.NONE,
+                      false,
+                      new Batch.Settings(directory, 1 << 20))
+                  .runWithHeaderInserts(300))
+          .as("the headers that the mirror lacks with seed %d", seed)
+          .isLessThan(100);
+    }
   }
 
   /** Returns the count of bulk captures, or of the committed parts of amendments. */

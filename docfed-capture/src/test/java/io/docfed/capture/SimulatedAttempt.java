@@ -162,7 +162,7 @@ final class SimulatedAttempt {
             new RowChange(
                 key.fragmentIndex(),
                 before,
-                deletes ? null : before.with(SimulatedDatabase.TOAST_INDEX, attemptId)));
+                deletes ? null : before.with(SimulatedRows.TOAST_INDEX, attemptId)));
       } else if (!key.isHeader()) {
         edits.add(new RowChange(fragmentIndex, null, Row.of(key.itemKey(), 1L, attemptId)));
       }

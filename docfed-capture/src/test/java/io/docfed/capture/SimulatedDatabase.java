@@ -1,5 +1,7 @@
 package io.docfed.capture;
 
+import static io.docfed.capture.SimulatedRows.TOAST_INDEX;
+import static io.docfed.capture.SimulatedRows.captureRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -18,27 +20,27 @@ import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerDatabase;
+import io.docfed.source.capture.TableReader;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
-/**
- * An owner's database on the heap, with a change log and slots. Field 2 of each fragment behaves
- * like a TOAST column, and a negative value in field 3 or 1 is invalid.
- */
+/** An owner's database on the heap, with a change log and slots. */
 final class SimulatedDatabase implements OwnerDatabase {
-  static final int TOAST_INDEX = 2;
-
   /**
    * A committed transaction, all rows after it, and the amendments up to it: those that were
    * prepared, written again or discarded.
@@ -52,6 +54,7 @@ final class SimulatedDatabase implements OwnerDatabase {
 
   private final Source source;
   private final Random random;
+  private final SimulatedRows generator;
   private final Runnable callHook;
   private final CaptureSimulation.Defect defect;
 
@@ -63,17 +66,20 @@ final class SimulatedDatabase implements OwnerDatabase {
   private SortedMap<RowKey, Row> rows = new TreeMap<>();
   private final SimulatedWriter writer;
   private Set<String> preparedNames = Set.of();
+  private final Set<String> lostAttemptIds = new HashSet<>();
   private Map<String, String> ledger = Map.of();
   private boolean isLedgerIntact = true;
   private int catalogVersion;
   private int restartCount;
   private int slotCount;
+  private int settledAttemptCount;
 
   /** The hook runs in each call of a stream, and may commit transactions or throw. */
   SimulatedDatabase(
       Source source, Random random, Runnable callHook, CaptureSimulation.Defect defect) {
     this.source = source;
     this.random = random;
+    generator = new SimulatedRows(source, random);
     this.callHook = callHook;
     this.defect = defect;
     writer = new SimulatedWriter(this, callHook);
@@ -89,6 +95,15 @@ final class SimulatedDatabase implements OwnerDatabase {
 
   boolean hasCommitted(String attemptId) {
     return preparedNames.stream().anyMatch(name -> parseAttemptId(name).equals(attemptId));
+  }
+
+  /** Records that an injected fault has removed the prepared or committed transaction. */
+  void recordLoss(String name) {
+    lostAttemptIds.add(parseAttemptId(name));
+  }
+
+  boolean hasLost(String attemptId) {
+    return lostAttemptIds.contains(attemptId);
   }
 
   static String parseAttemptId(String name) {
@@ -110,6 +125,13 @@ final class SimulatedDatabase implements OwnerDatabase {
     }
   }
 
+  /** Replaces only the ledger by an earlier one, as the restore of a dump does at some point. */
+  void restoreLedger() {
+    ledger = transactionsById.get(changeLog.get(changeLog.size() / 2)).ledger();
+    isLedgerIntact = false;
+    append(List.of());
+  }
+
   /**
    * Commits a transaction of docfed. The name is null unless it was prepared, and a null value is a
    * delete.
@@ -126,6 +148,7 @@ final class SimulatedDatabase implements OwnerDatabase {
         Iterables.filter(added, entry -> !entry.name().startsWith(LedgerEntry.RECORD_PREFIX))) {
       ledger.put(entry.name(), entry.detail());
       if (!entry.name().endsWith("_")) {
+        settledAttemptCount++;
         assertThat(preparedNames.contains(entry.name()) && !writes.isEmpty() && isLedgerIntact)
             .as("%s is written twice", entry)
             .isFalse();
@@ -157,6 +180,11 @@ final class SimulatedDatabase implements OwnerDatabase {
     return transactionsById.get(ByteBuffer.wrap(position).getInt(8));
   }
 
+  /** Returns how often the entry of an attempt has been added to the ledger. */
+  int countSettledAttempts() {
+    return settledAttemptCount;
+  }
+
   int countTransactions() {
     return transactionsById.size();
   }
@@ -183,14 +211,6 @@ final class SimulatedDatabase implements OwnerDatabase {
         <= findTransaction(position).index();
   }
 
-  static int getInvalidIndex(RowKey key) {
-    return key.isHeader() ? 3 : 1;
-  }
-
-  static boolean isInvalid(RowKey key, Row row) {
-    return (Long) row.get(getInvalidIndex(key)) < 0;
-  }
-
   void commitRandomTransaction() {
     List<ChangeEvent> events = new ArrayList<>();
     SortedMap<RowKey, Row> previousRows = rows;
@@ -208,18 +228,18 @@ final class SimulatedDatabase implements OwnerDatabase {
     }
   }
 
-  /** Inserts an id that random transactions never draw. */
-  void insertHeader(DocumentId id) {
+  /** Inserts or updates a valid row, of an id that random transactions never draw. */
+  void writeRow(RowKey key) {
     List<ChangeEvent> events = new ArrayList<>();
     rows = new TreeMap<>(rows);
-    upsertRow(RowKey.ofHeader(id), Row.of(null, source.name(), "text", 1L), Set.of(), events);
+    upsertRow(key, generator.createValidRow(key, transactionsById.size()), Set.of(), events);
     append(events);
   }
 
   private void changeRandomRow(List<ChangeEvent> events) {
     int fragmentIndex =
         source.views().get(random.nextInt(source.views().size())).fragment().index();
-    RowKey key = drawKey(fragmentIndex);
+    RowKey key = generator.drawKey(fragmentIndex);
     Row before = rows.get(key);
     int choice = random.nextInt(400);
     if (choice == 0) {
@@ -231,7 +251,7 @@ final class SimulatedDatabase implements OwnerDatabase {
           || choice < 10
           || source.views().size() == 1
           || rows.containsKey(RowKey.ofHeader(key.id()))) {
-        upsertRow(key, drawRow(key), Set.of(), events);
+        upsertRow(key, generator.drawRow(key), Set.of(), events);
       }
     } else if (choice < 20 && !key.isHeader()) {
       rows.keySet()
@@ -244,7 +264,7 @@ final class SimulatedDatabase implements OwnerDatabase {
               : List.of(key);
       deletedKeys.forEach(deleted -> deleteRow(deleted, events));
     } else {
-      RowKey newKey = choice < 130 ? drawKey(fragmentIndex) : key;
+      RowKey newKey = choice < 130 ? generator.drawKey(fragmentIndex) : key;
       if (!newKey.equals(key) && !rows.containsKey(newKey)) {
         deleteRow(key, events);
         deleteRow(newKey, events);
@@ -253,7 +273,9 @@ final class SimulatedDatabase implements OwnerDatabase {
       }
       boolean keepsToast = random.nextBoolean();
       Row after =
-          keepsToast ? drawRow(newKey).with(TOAST_INDEX, before.get(TOAST_INDEX)) : drawRow(newKey);
+          keepsToast
+              ? generator.drawRow(newKey).with(TOAST_INDEX, before.get(TOAST_INDEX))
+              : generator.drawRow(newKey);
       upsertRow(newKey, after, keepsToast ? Set.of(TOAST_INDEX) : Set.of(), events);
     }
   }
@@ -265,33 +287,9 @@ final class SimulatedDatabase implements OwnerDatabase {
 
   private void upsertRow(
       RowKey key, Row row, Set<Integer> omittedFields, List<ChangeEvent> events) {
-    rows.put(key, row);
-    events.add(new ChangeEvent.Upsert(key, captureRow(key, row, omittedFields)));
-  }
-
-  private RowKey drawKey(int fragmentIndex) {
-    // The ids lie in the stripes of two shards.
-    DocumentId id = DocumentId.of(random.nextInt(8) * 128L);
-    return RowKey.of(
-        id, fragmentIndex, fragmentIndex == 0 ? null : (Object) (long) random.nextInt(7));
-  }
-
-  private Row drawRow(RowKey key) {
-    long number = random.nextInt(25) == 0 ? -1 : random.nextInt(1000);
-    String text = "text " + random.nextInt(1000);
-    return key.isHeader()
-        ? Row.of(null, random.nextInt(12) == 0 ? "elsewhere" : source.name(), text, number)
-        : Row.of(key.itemKey(), number, text);
-  }
-
-  private static CapturedRow captureRow(RowKey key, Row row, Set<Integer> omittedFields) {
-    Row values = omittedFields.isEmpty() ? row : row.with(TOAST_INDEX, null);
-    return isInvalid(key, row)
-        ? new CapturedRow(
-            values.with(getInvalidIndex(key), null),
-            omittedFields,
-            Map.of(getInvalidIndex(key), "is negative"))
-        : new CapturedRow(values, omittedFields, Map.of());
+    boolean isInsert =
+        rows.put(key, row) == null || defect == CaptureSimulation.Defect.REPORTS_UPDATES_AS_INSERTS;
+    events.add(new ChangeEvent.Upsert(key, captureRow(key, row, omittedFields), isInsert));
   }
 
   private void append(List<ChangeEvent> events) {
@@ -310,6 +308,12 @@ final class SimulatedDatabase implements OwnerDatabase {
     catalogVersion++;
   }
 
+  /** Commits a transaction that the change log lacks. */
+  void commitUnloggedTransaction() {
+    rows = new TreeMap<>(rows);
+    IntStream.range(0, 3).forEach(_ -> changeRandomRow(new ArrayList<>()));
+  }
+
   void dropSlots() {
     acknowledgedIndexesBySlot.clear();
     restartCount++;
@@ -321,7 +325,10 @@ final class SimulatedDatabase implements OwnerDatabase {
       int size = Math.max(1, changeLog.size() - random.nextInt(random.nextBoolean() ? 10 : 150));
       changeLog.subList(size, changeLog.size()).clear();
       rows = transactionsById.get(changeLog.getLast()).rows();
-      preparedNames = transactionsById.get(changeLog.getLast()).preparedNames();
+      Set<String> keptNames = transactionsById.get(changeLog.getLast()).preparedNames();
+      Sets.difference(preparedNames, keptNames).forEach(this::recordLoss);
+      writer.listPreparedNames().forEach(this::recordLoss);
+      preparedNames = keptNames;
       ledger =
           defect == CaptureSimulation.Defect.KEEPS_LEDGER_IN_RESTORE
               ? ledger
@@ -372,25 +379,65 @@ final class SimulatedDatabase implements OwnerDatabase {
     throw new UnsupportedOperationException("the simulation releases no source");
   }
 
-  private final class SlotStream implements ChangeStream {
-    private final int slot;
-    private final int openedCatalogVersion = catalogVersion;
-    private final int openedRestartCount = restartCount;
-    private final Deque<ChangeEvent> events = new ArrayDeque<>();
-    private int nextIndex;
+  @Override
+  public Optional<TableReader> openVerificationReader(Deadline lifetime) {
+    return Optional.of(new RowReader());
+  }
+
+  private class RowReader implements TableReader {
+    final int openedRestartCount = restartCount;
     private RowKey lastScannedKey;
 
-    SlotStream(int slot, int nextIndex) {
-      this.slot = slot;
-      this.nextIndex = nextIndex;
-    }
-
-    private void beginCall() {
+    void beginCall() {
       callHook.run();
       if (restartCount != openedRestartCount) {
         throw DocfedException.createSourceUnreachable(
             List.of(source.name()), "the database has restarted");
       }
+    }
+
+    @Override
+    public boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer) {
+      beginCall();
+      Comparator<RowKey> order =
+          Comparator.comparingInt(RowKey::fragmentIndex).thenComparing(Comparator.naturalOrder());
+      List<RowKey> keys =
+          rows.keySet().stream()
+              .filter(key -> lastScannedKey == null || order.compare(key, lastScannedKey) > 0)
+              .sorted(order)
+              .limit(8)
+              .toList();
+      for (RowKey key : keys) {
+        consumer.accept(key, captureRow(key, rows.get(key), Set.of()));
+        lastScannedKey = key;
+      }
+      return !keys.isEmpty();
+    }
+
+    @Override
+    public void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer) {
+      beginCall();
+      rows.forEach(
+          (key, row) -> {
+            if (key.fragmentIndex() == fragmentIndex && ids.contains(key.id())) {
+              consumer.accept(key, captureRow(key, row, Set.of()));
+            }
+          });
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final class SlotStream extends RowReader implements ChangeStream {
+    private final int slot;
+    private final int openedCatalogVersion = catalogVersion;
+    private final Deque<ChangeEvent> events = new ArrayDeque<>();
+    private int nextIndex;
+
+    SlotStream(int slot, int nextIndex) {
+      this.slot = slot;
+      this.nextIndex = nextIndex;
     }
 
     @Override
@@ -438,32 +485,6 @@ final class SimulatedDatabase implements OwnerDatabase {
     }
 
     @Override
-    public boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer) {
-      beginCall();
-      List<RowKey> keys =
-          rows.keySet().stream()
-              .filter(key -> lastScannedKey == null || key.compareTo(lastScannedKey) > 0)
-              .limit(8)
-              .toList();
-      for (RowKey key : keys) {
-        consumer.accept(key, captureRow(key, rows.get(key), Set.of()));
-        lastScannedKey = key;
-      }
-      return !keys.isEmpty();
-    }
-
-    @Override
-    public void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer) {
-      beginCall();
-      rows.forEach(
-          (key, row) -> {
-            if (key.fragmentIndex() == fragmentIndex && ids.contains(key.id())) {
-              consumer.accept(key, captureRow(key, row, Set.of()));
-            }
-          });
-    }
-
-    @Override
     public List<LedgerEntry> readLedger() {
       beginCall();
       return listLedgerEntries();
@@ -474,8 +495,5 @@ final class SimulatedDatabase implements OwnerDatabase {
       beginCall();
       return 0;
     }
-
-    @Override
-    public void close() {}
   }
 }

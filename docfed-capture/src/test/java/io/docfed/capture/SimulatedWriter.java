@@ -107,7 +107,10 @@ final class SimulatedWriter implements OwnerWriter {
   }
 
   @Override
-  public List<LedgerEntry> readLedger() {
+  public List<LedgerEntry> readLedger(LedgerEntry.Range range) {
+    if (!range.equals(LedgerEntry.Range.WITHOUT_RECORDS)) {
+      return List.of();
+    }
     callHook.run();
     List<LedgerEntry> entries = database.listLedgerEntries();
     callHook.run();
@@ -123,11 +126,6 @@ final class SimulatedWriter implements OwnerWriter {
       }
       return isUpdated;
     }
-  }
-
-  @Override
-  public List<LedgerEntry> readRecords(String afterName) {
-    return List.of();
   }
 
   @Override
@@ -177,7 +175,7 @@ final class SimulatedWriter implements OwnerWriter {
               entry ->
                   entry.getValue() == null || !database.isInView(entry.getKey(), entry.getValue()));
       if (rows.entrySet().stream()
-          .anyMatch(entry -> SimulatedDatabase.isInvalid(entry.getKey(), entry.getValue()))) {
+          .anyMatch(entry -> SimulatedRows.isInvalid(entry.getKey(), entry.getValue()))) {
         throw new DocfedException(ErrorCode.SOURCE_ERROR, "a row is invalid");
       }
       lockedKeys.addAll(rows.keySet());

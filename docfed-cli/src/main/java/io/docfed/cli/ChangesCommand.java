@@ -1,7 +1,6 @@
 package io.docfed.cli;
 
 import io.docfed.cli.io.CommandException;
-import io.docfed.cli.io.MediatorClient;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,7 @@ import picocli.CommandLine.Option;
 /** {@code docfed changes}. */
 @Command(name = "changes", description = "Print one line of JSON for each commit, oldest first.")
 final class ChangesCommand implements Callable<Integer> {
-  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private PagePrinter printer = new PagePrinter();
 
   @Option(
       names = "--after",
@@ -20,9 +19,6 @@ final class ChangesCommand implements Callable<Integer> {
       description =
           "Begin after this snapshot, such as that of the last printed line. Default: the newest.")
   private @Nullable Long after;
-
-  @Option(names = "--follow", description = "Keep waiting for further commits.")
-  private boolean follows;
 
   @Option(
       names = "--max-changes",
@@ -32,13 +28,13 @@ final class ChangesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (after == null && !follows) {
+    if (after == null && !printer.isFollowing()) {
       throw new CommandException("give --after SNAPSHOT, --follow or both");
     }
-    try (MediatorClient client = connection.connect()) {
-      new PagePrinter(client, "/v1/changes?max_changes=" + maxChangeCount + "&", "commits")
-          .printPages(after == null ? null : after.toString(), follows);
-    }
+    printer.printList(
+        "/v1/changes?max_changes=" + maxChangeCount + "&",
+        "commits",
+        after == null ? null : after.toString());
     return 0;
   }
 }

@@ -217,7 +217,7 @@ final class DemoCommand implements Callable<Integer> {
     }
     JsonNode stats = answer.path("stats");
     System.out.printf(
-        "Matches: %d (showing up to %d, with %d items of each collection), from %d sources in %d subqueries at snapshot %d.%n",
+        "Matches: %d (showing up to %d, with %d items of each collection). Sources: %d, subqueries: %d, snapshot: %d.%n",
         answer.path("rows").size(),
         PRINTED_DOSSIER_COUNT,
         PRINTED_ITEM_COUNT,

@@ -12,6 +12,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.source.ConfigCommand;
 import io.docfed.cli.source.SourceCommand;
 import io.docfed.cli.sql.SqlCommand;
+import io.docfed.definition.Release;
 import io.docfed.model.DocfedException;
 import io.docfed.storage.DataFormat;
 import java.io.IOException;
@@ -64,11 +65,7 @@ public final class Main {
     @Override
     public String[] getVersion() {
       return new String[] {
-        "docfed %s (data format %d)"
-            .formatted(
-                Objects.requireNonNullElse(
-                    Main.class.getPackage().getImplementationVersion(), "unpackaged build"),
-                DataFormat.VERSION)
+        "docfed %s (data format %d)".formatted(Release.getVersion(), DataFormat.VERSION)
       };
     }
   }

@@ -12,18 +12,37 @@ import java.io.PrintStream;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-/**
- * Prints the elements of a resumable list as JSON Lines.
- *
- * @param path ends with the separator of the next query parameter
- */
-record PagePrinter(MediatorClient client, String path, String arrayName) {
+/** The options and the work of a command that prints a resumable list as JSON Lines. */
+final class PagePrinter {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final int WAIT_MILLIS = 10_000;
 
-  /** A follower continues through outages, once it has read a page. */
-  void printPages(@Nullable String firstPosition, boolean follows)
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(names = "--follow", description = "Keep waiting for further lines.")
+  private boolean follows;
+
+  boolean isFollowing() {
+    return follows;
+  }
+
+  /**
+   * A follower continues through outages, once it has read a page.
+   *
+   * @param path ends with the separator of the next query parameter
+   */
+  void printList(String path, String arrayName, @Nullable String firstPosition)
+      throws IOException, InterruptedException {
+    try (MediatorClient client = connection.connect()) {
+      printPages(client, path, arrayName, firstPosition);
+    }
+  }
+
+  private void printPages(
+      MediatorClient client, String path, String arrayName, @Nullable String firstPosition)
       throws IOException, InterruptedException {
     PrintStream output = new PrintStream(new BufferedOutputStream(System.out), false, UTF_8);
     String position = firstPosition;
@@ -34,7 +53,8 @@ record PagePrinter(MediatorClient client, String path, String arrayName) {
               + (follows && !isFirst ? WAIT_MILLIS : 0)
               + (position == null ? "" : "&after=" + ApiCall.escape(position));
       JsonNode page =
-          (follows && !isFirst ? getWithRetry(target) : client.get(target)).getBodyOrThrow();
+          (follows && !isFirst ? getWithRetry(client, target) : client.get(target))
+              .getBodyOrThrow();
       page.path(arrayName).forEach(output::println);
       position = page.path("next_after").asText();
       // This flushes, and finds a closed pipe.
@@ -46,7 +66,8 @@ record PagePrinter(MediatorClient client, String path, String arrayName) {
     }
   }
 
-  private MediatorClient.Response getWithRetry(String target) throws InterruptedException {
+  private static MediatorClient.Response getWithRetry(MediatorClient client, String target)
+      throws InterruptedException {
     for (boolean hasWarned = false; ; hasWarned = true) {
       String problem;
       try {

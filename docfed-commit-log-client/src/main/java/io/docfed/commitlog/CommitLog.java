@@ -9,6 +9,7 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.rpc.Topology;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,12 @@ public interface CommitLog extends AutoCloseable {
    * before it. Does not block.
    */
   long getKnownHistoryId();
+
+  /**
+   * Returns the members as of the last read of the head, or none before it and while they change.
+   * Does not block.
+   */
+  List<Topology.Node> listKnownMembers();
 
   /** Returns false if a restore has lost or replaced a commit up to the position. */
   boolean containsPosition(LogPosition position, Deadline deadline);

@@ -18,6 +18,7 @@ import io.docfed.mediator.feed.FeedContext;
 import io.docfed.mediator.live.DocumentLookup;
 import io.docfed.mediator.live.LiveSources;
 import io.docfed.mediator.load.Importer;
+import io.docfed.mediator.load.RereadableInput;
 import io.docfed.mediator.query.EarlyReadPolicy;
 import io.docfed.mediator.query.FilterCompiler;
 import io.docfed.mediator.query.QueryEngine;
@@ -32,6 +33,7 @@ import io.docfed.source.client.ShardWriter;
 import io.docfed.source.client.SourceClient;
 import io.docfed.source.client.VersionFloor;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -166,6 +168,11 @@ public final class Mediator implements AutoCloseable {
   public AmendmentService createDryRunAmendments() {
     return AmendmentCoordinator.createDryRun(
         federation, liveSources.guardClient(reader), commitLog, sources.views()::predictLocation);
+  }
+
+  /** Returns the input of an import, which takes the ownership of source. */
+  public RereadableInput createImportInput(InputStream source) throws IOException {
+    return new RereadableInput(source, temporaryDirectory);
   }
 
   /** Returns an importer for one import. */

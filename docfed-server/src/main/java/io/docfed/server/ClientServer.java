@@ -14,6 +14,7 @@ import io.docfed.server.api.AccountEndpoints;
 import io.docfed.server.api.AlertEndpoints;
 import io.docfed.server.api.AmendmentEndpoints;
 import io.docfed.server.api.CatalogEndpoints;
+import io.docfed.server.api.ExportEndpoints;
 import io.docfed.server.api.FeedEndpoints;
 import io.docfed.server.api.ImportEndpoint;
 import io.docfed.server.api.MonitoringEndpoints;
@@ -26,6 +27,7 @@ import io.docfed.server.auth.AccountDirectory;
 import io.docfed.server.auth.Authenticator;
 import io.docfed.server.auth.CommitLogAccountStore;
 import io.docfed.server.auth.JwtVerifier;
+import io.docfed.server.columnar.ColumnarExports;
 import io.docfed.server.http.HttpProtocol;
 import io.docfed.server.http.Route;
 import io.docfed.server.net.ClientListeners;
@@ -139,17 +141,19 @@ public final class ClientServer implements AutoCloseable {
           metrics.removeNodeGauges();
           metrics.registerCacheCounters(runtime.mediator().getCacheStore());
           runtime.cluster().registerGauges(metrics);
-          runtime.disks().registerGauges(metrics);
+          runtime.nodes().registerGauges(metrics);
           ViewEndpoint.registerGauges(runtime.views(), metrics);
         });
 
     Supplier<Schema> schema = () -> runtimes.getCurrent().getSchema();
     QueryService queries = new VersionedQueries(runtimes);
     Transactions transactions = new Transactions(runtimes);
+    ColumnarExports exports = new ColumnarExports(dataDirectory.resolve("tmp"));
     LongSupplier warmUp = () -> createWarmUp(runtimes.getCurrent(), accounts, clock).runSamples();
     routes =
         Stream.of(
                 new QueryEndpoints(schema, queries).listRoutes(),
+                new ExportEndpoints(queries, exports).listRoutes(),
                 new AmendmentEndpoints(schema, new VersionedAmendments(runtimes)).listRoutes(),
                 new AccountEndpoints(accounts, () -> runtimes.getCurrent().getFederation())
                     .listRoutes(),
@@ -173,7 +177,8 @@ public final class ClientServer implements AutoCloseable {
               ? 0
               : listeners.listen(
                   postgresAddress,
-                  new PostgresProtocol(schema, queries, transactions, authenticator, tracker, tls)
+                  new PostgresProtocol(
+                          schema, queries, exports, transactions, authenticator, tracker, tls)
                       ::configurePipeline);
       httpPort =
           listeners.listen(

@@ -23,8 +23,8 @@ import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.server.runtime.ClusterMonitor;
 import io.docfed.server.runtime.DefinitionStatus;
-import io.docfed.server.runtime.DiskGauges;
 import io.docfed.server.runtime.MediatorRuntime;
+import io.docfed.server.runtime.NodeGauges;
 import io.docfed.server.runtime.RuntimeHolder;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.storage.DurableFiles;
@@ -268,7 +268,7 @@ public final class MediatorNode implements AutoCloseable {
               new MediatorRuntime(
                   mediator,
                   new ClusterMonitor(federation, commitLog, sourcePeers),
-                  new DiskGauges(peers),
+                  new NodeGauges(peers),
                   views,
                   DefinitionStatus.createMonitor(host.getDefinitions(), published.definition())));
         };

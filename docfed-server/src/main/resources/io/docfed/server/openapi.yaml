@@ -52,6 +52,34 @@ paths:
               schema: {type: string}
           content: {application/vnd.openxmlformats-officedocument.spreadsheetml.sheet: {}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/exports:
+    post:
+      operationId: exportColumnar
+      summary: Run a query, and return all its rows as Parquet or Arrow
+      description: Takes format, sql, parameters, use_views, time_zone, freshness, snapshot and timeout_ms. The answer is never partial or truncated, so allow_partial and max_collection_size are refused.
+      x-role: analyst
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [format, sql]
+              properties:
+                format: {enum: [parquet, arrow, arrow-stream]}
+                sql: {type: string}
+      responses:
+        "200":
+          description: The file. The query has ended before its first byte is sent.
+          headers:
+            Docfed-Summary:
+              description: As for a spreadsheet.
+              schema: {type: string}
+          content:
+            application/vnd.apache.parquet: {}
+            application/vnd.apache.arrow.file: {}
+            application/vnd.apache.arrow.stream: {}
+        default: {$ref: "#/components/responses/Error"}
   /v1/documents/{type}/{id}:
     get:
       operationId: getDocument
@@ -146,6 +174,7 @@ paths:
                             properties:
                               id: {type: [integer, string]}
                               operation: {enum: [create, update, drop, reload, hide]}
+                              needs_reload: {type: boolean, description: "Present if a copy must read the document, as for a reload."}
                   next_after: {type: integer}
                   has_more: {type: boolean}
                   unversioned_sources: {type: array, items: {type: string}}

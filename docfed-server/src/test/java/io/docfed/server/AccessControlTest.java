@@ -153,14 +153,22 @@ class AccessControlTest extends ClusterTestBase {
                     connection, "SELECT total FROM orders WHERE order_id = 1", 1))
             .containsExactly("1.50");
         Statement statement = connection.createStatement();
-        if (role.equals("analyst")) {
-          assertThatThrownBy(() -> statement.execute("DELETE FROM orders"))
-              .isInstanceOf(SQLException.class)
-              .hasMessageContaining("role officer");
-        } else {
-          assertThat(statement.executeUpdate("DELETE FROM orders WHERE order_id = 999999"))
-              .isZero();
+        String countQuery = "SELECT count(*) FROM orders";
+        List<String> count = PostgresJdbcTest.readColumn(connection, countQuery, 1);
+        String insert =
+            "INSERT INTO orders (order_id, region, customer, total, placed_at, urgent) VALUES (999999, 'N', 'x', 1, '2026-01-01', false)";
+        if (!role.equals("analyst")) {
+          assertThat(statement.executeUpdate(insert)).isOne();
+          assertThat(statement.executeUpdate("DELETE FROM orders WHERE order_id = 999999")).isOne();
+          statement.execute("SET default_transaction_read_only = on");
         }
+        for (String write : List.of(insert, "UPDATE orders SET total = 0", "DELETE FROM orders")) {
+          assertThatThrownBy(() -> statement.execute(write))
+              .as("%s as %s", write, role)
+              .isInstanceOf(SQLException.class)
+              .hasMessageContaining(role.equals("analyst") ? "role officer" : "read-only");
+        }
+        assertThat(PostgresJdbcTest.readColumn(connection, countQuery, 1)).isEqualTo(count);
       }
     }
   }

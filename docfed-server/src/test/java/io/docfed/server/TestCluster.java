@@ -29,8 +29,8 @@ import io.docfed.server.auth.Tokens;
 import io.docfed.server.json.Json;
 import io.docfed.server.runtime.ClusterMonitor;
 import io.docfed.server.runtime.DefinitionStatus;
-import io.docfed.server.runtime.DiskGauges;
 import io.docfed.server.runtime.MediatorRuntime;
+import io.docfed.server.runtime.NodeGauges;
 import io.docfed.server.runtime.RuntimeHolder;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.node.SourceNode;
@@ -196,7 +196,7 @@ final class TestCluster implements AutoCloseable {
         new MediatorRuntime(
             mediator,
             new ClusterMonitor(federation, mediator.commitLog(), sourcePeers),
-            new DiskGauges(sourcePeers),
+            new NodeGauges(sourcePeers),
             ViewMonitor.NONE,
             () -> new DefinitionStatus(1, Instant.EPOCH.toString(), List.of(), null)));
     ClientServer started =

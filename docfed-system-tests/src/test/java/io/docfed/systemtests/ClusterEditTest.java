@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,16 @@ class ClusterEditTest {
 
     runUp(original).requireSuccess();
     assertThat(listIds()).containsExactly("100", "1");
+
+    added.withObject("/sources/south").remove("store");
+    Files.writeString(
+        clusterFile,
+        "  south: {role: source, source: south, address: \"127.0.0.1:%d\"}\n"
+            .formatted(cluster.getFirstPort() + 95),
+        StandardOpenOption.APPEND);
+    assertThat(runApply(added).requireSuccess()).contains("add source south");
+    assertThat(cluster.fetchStatus().get("south").get("address").asText())
+        .endsWith(":" + (cluster.getFirstPort() + 95));
   }
 
   @Test
@@ -97,6 +108,12 @@ class ClusterEditTest {
     cluster.runCommand("restore", "--from", backup, "--all").requireSuccess();
     cluster.runCommand("cluster", "up", "--config", backup + "/federation.yaml").requireSuccess();
     assertThat(listIds()).containsExactly("1");
+
+    try (ProcessCluster replacement = new ProcessCluster(original)) {
+      String port = Integer.toString(replacement.getFirstPort());
+      assertThat(replacement.runFailingCommand("recover", "--from", backup, "--port", port))
+          .contains("no database has a record of the federation's sources");
+    }
   }
 
   @Test

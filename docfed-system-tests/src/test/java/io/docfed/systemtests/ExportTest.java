@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The files of {@code docfed sql --output} as other programs load them, and docfed history. */
 class ExportTest {
   private static final String PYTHON = "/usr/bin/python3";
+  private static final String COLUMNAR_PYTHON =
+      System.getenv().getOrDefault("DOCFED_COLUMNAR_PYTHON", PYTHON);
   private static final String FEDERATION =
       """
       document: orders
@@ -35,11 +37,16 @@ class ExportTest {
       fields: {code: VARCHAR, total: BIGINT}
       collections:
         lines: {n: INTEGER}
+        samples: {n: INTEGER, weight: "DOUBLE?", extra: "JSON?", prices: "DECIMAL(6,2)[]?", day: "DATE?"}
       sources:
-        shop: {view: "SELECT id, code, total, lines FROM orders"}
+        shop: {view: "SELECT id, code, total, lines, samples FROM orders"}
       """;
   private static final List<String> CODES =
       List.of("0101", "3/4", "=1+1", "@SUM(A1)", "1e5", "'7", " padded ", "a\"b,\tc\né漢😀", "TRUE");
+  private static final String SAMPLES =
+      """
+      [{"n": 1, "weight": 0.5, "extra": {"a": 1}, "prices": [1.5, null, -2], "day": "2026-03-01"},
+       {"n": 2, "prices": []}, {"n": 3}]""";
   private static final String CODE_QUERY = "SELECT code FROM orders WHERE id < 100 ORDER BY id";
   private static final String TYPED_QUERY =
       """
@@ -58,6 +65,7 @@ class ExportTest {
           Json.createObject().put("id", orders.size() + 1).put("code", code).put("total", 0));
     }
     orders.getFirst().putArray("lines").addObject().put("n", 1);
+    orders.getFirst().set("samples", Json.MAPPER.readTree(SAMPLES));
     byte[] incompressible = new byte[50_000];
     new Random(1).nextBytes(incompressible);
     String longCode = HexFormat.of().formatHex(incompressible);
@@ -87,6 +95,34 @@ class ExportTest {
     assertThat(runPython(file, "pandas." + reader + "['code'].tolist()"))
         .map(JsonNode::textValue)
         .isEqualTo(CODES);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          orders.parquet | pyarrow.parquet.read_table(path)
+          orders.parquet | duckdb.read_parquet(path).to_arrow_table()
+          orders.arrow   | pyarrow.ipc.open_file(path).read_all()
+          orders.arrows  | pyarrow.ipc.open_stream(path).read_all()
+          """)
+  void columnarFileHasDocumentsWithArraysInTheirItems(String fileName, String reader)
+      throws Exception {
+    String imports = "import duckdb, pyarrow.parquet, sys";
+    requireProgram(COLUMNAR_PYTHON, "-c", imports);
+    Path file = exportQuery(fileName, "SELECT * FROM orders WHERE id < 3 ORDER BY id");
+
+    String script =
+        "%s; path = sys.argv[1]; print([[list(item.values()) for item in items] for items in %s['samples'].to_pylist()])"
+            .formatted(imports, reader);
+    assertThat(
+            Commands.runCommand(new ProcessBuilder(COLUMNAR_PYTHON, "-c", script, file.toString()))
+                .requireSuccess())
+        .isEqualToIgnoringWhitespace(
+            """
+            [[[1, 0.5, '{"a": 1}', [Decimal('1.50'), None, Decimal('-2.00')], datetime.date(2026, 3, 1)],
+              [2, None, None, [], None], [3, None, None, None, None]], []]""");
   }
 
   @Test
@@ -147,7 +183,8 @@ class ExportTest {
       delimiter = '|',
       textBlock =
           """
-          out.parquet |         | cannot write a .parquet file
+          out.orc     |         | cannot write a .orc file
+          out.arrows  | arrow   | the format arrow does not match the extension
           out.xlsx    | raw-csv | the format raw-csv does not match the extension
           out.xlsx    |         | has 100000 characters, and a spreadsheet's cell holds 32767
           """)

@@ -38,16 +38,14 @@ class LogMemberEditTest {
       Path hidden = cluster.resolvePath("commit-log-1");
       Files.move(outgoing, hidden);
       Files.move(outgoing.resolveSibling("commit-log-2"), hidden.resolveSibling("commit-log-2"));
-      cluster.runCommand("cluster", "start").requireSuccess();
-      Polling.waitUntil(
-          "an added node has the answers of the other empty nodes",
-          () -> {
-            JsonNode status = cluster.fetchStatus().get("commit-log-4");
-            return status.get("state").asText().equals("ready")
-                || status.get("detail").asText().contains("new log");
-          });
-      assertThat(cluster.fetchStatus().get("commit-log-4").get("detail").asText())
-          .contains("it would begin a new log");
+      // Only the other roles have a record now, as on new machines or under the systemd unit.
+      Path record = cluster.getDataDirectory().resolve("log-members");
+      Files.move(record, cluster.resolvePath("log-members"));
+      assertNoNewLogBegins(cluster);
+
+      cluster.killNodes(cluster.fetchStatus().keySet());
+      Files.move(cluster.resolvePath("log-members"), record);
+      assertNoNewLogBegins(cluster);
 
       Files.move(hidden, outgoing);
       Files.move(hidden.resolveSibling("commit-log-2"), outgoing.resolveSibling("commit-log-2"));
@@ -63,6 +61,21 @@ class LogMemberEditTest {
       assertThat(cluster.createClient(0).sendQuery("SELECT total FROM orders").getColumn("total"))
           .containsExactly("7");
     }
+  }
+
+  private static void assertNoNewLogBegins(ProcessCluster cluster) throws Exception {
+    cluster
+        .runCommand("cluster", "start", "commit-log-3", "commit-log-4", "commit-log-5")
+        .requireSuccess();
+    Polling.waitUntil(
+        "an added node has the answers of the other empty nodes",
+        () -> {
+          JsonNode status = cluster.fetchStatus().get("commit-log-4");
+          return status.get("state").asText().equals("ready")
+              || status.get("detail").asText().contains("new log");
+        });
+    assertThat(cluster.fetchStatus().get("commit-log-4").get("detail").asText())
+        .contains("it would begin a new log");
   }
 
   private static void replaceMember(ProcessCluster cluster, int number, int newNumber)

@@ -180,18 +180,25 @@ class MonitoringTest {
                   .requireSuccess())
           .contains("From 1 searches");
 
-      String metrics =
-          HttpClient.newHttpClient()
-              .send(
-                  client.createRequest("/v1/metrics").build(), HttpResponse.BodyHandlers.ofString())
-              .body();
+      String metrics = scrapeMetrics(client);
       assertThat(federation.getClusterFile().nodes())
           .allSatisfy(
               node ->
                   assertThat(metrics)
                       .containsPattern(
-                          "docfed_node_disk_free_bytes.node=.%s.. [1-9]".formatted(node.name())));
+                          "docfed_node_disk_free_bytes.node=.%s.. [1-9]".formatted(node.name()))
+                      .contains("docfed_node_up{node=\"%s\"} 1".formatted(node.name())));
+      federation.stopNode("mediator-2");
+      Polling.waitUntil(
+          "the stopped node is reported",
+          () -> scrapeMetrics(client).contains("docfed_node_up{node=\"mediator-2\"} 0"));
     }
+  }
+
+  private static String scrapeMetrics(ApiClient client) throws IOException, InterruptedException {
+    return HttpClient.newHttpClient()
+        .send(client.createRequest("/v1/metrics").build(), HttpResponse.BodyHandlers.ofString())
+        .body();
   }
 
   private static Commands.Result runQueries(Path directory, String... arguments)

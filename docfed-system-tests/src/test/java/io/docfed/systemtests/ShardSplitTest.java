@@ -135,7 +135,7 @@ class ShardSplitTest {
   }
 
   @Test
-  void amendmentThatWasPreparedOnTheParentCommitsOnTheChild() throws Exception {
+  void amendmentAndImportThatWerePreparedOnTheParentCommitOnTheChild() throws Exception {
     startFederation("BIGINT");
     Reshard split = splits.startLearners("headers", 0);
     CommitPause.runBeforeNextCommit(
@@ -152,6 +152,14 @@ class ShardSplitTest {
                         .put("use_views", false))
                 .getColumn("id"))
         .containsExactly(formatId(7).toString());
+
+    Reshard second = splits.startLearners("items", 0);
+    CommitPause.runBeforeNextImportCommit(
+        () -> assertThatNoException().isThrownBy(() -> splits.activate(second)));
+    writeOrders(1);
+    splits.stopParents(second);
+    assertThat(rowsBySnapshot.values().stream().map(JsonNode::size)).containsExactly(100, 120, 119);
+    assertEverySnapshotIsUnchanged();
   }
 
   @Test

@@ -6,23 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.ClusterFile;
-import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
-import io.docfed.systemtests.fixture.PostgresServer;
-import java.math.BigDecimal;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -33,159 +25,36 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
-import org.junit.jupiter.api.Assumptions;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 
-/** Transactions of several documents, over embedded sources and a managed PostgreSQL one. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class TransactionTest {
-  private static final String FEDERATION =
-      """
-      document: orders
-      identity: {id: BIGINT}
-      fields: {region: VARCHAR, total: "DECIMAL(12,2)", code: "VARCHAR?", placed_at: "TIMESTAMP?", extra: "JSON?", ratios: "DOUBLE[]?"}
-      collections:
-        lines: {number: INTEGER, quantity: INTEGER}
-      sources:
-        north: {view: "SELECT id, region, total, code, placed_at, extra, ratios FROM orders WHERE region = 'N'", shards: 2}
-        south: {view: "SELECT id, region, total, code, placed_at, extra, ratios FROM orders WHERE region = 'S'"}
-        stock: {view: "SELECT id, lines FROM orders"}
-      materialized_views:
-        headers: {fields: ["*"]}
-      """;
-
-  @AutoClose private PostgresServer postgres;
-  @AutoClose private LocalFederation federation;
-  private ApiClient client;
-
-  @BeforeAll
-  void startFederation() throws Exception {
-    postgres = PostgresServer.start();
-    try (Connection owner = postgres.getServer().connect("postgres")) {
-      execute(
-          owner,
-          "CREATE TABLE orders (id bigint PRIMARY KEY, region text NOT NULL, total numeric(12,2) NOT NULL CHECK (total >= 0), code text UNIQUE, placed_at timestamptz, extra jsonb, ratios float8[])");
-    }
-    ObjectNode definition = (ObjectNode) new YAMLMapper().readTree(FEDERATION);
-    definition
-        .withObject("/sources/south/store")
-        .put("type", "postgresql")
-        .set("options", Json.MAPPER.valueToTree(postgres.getServer().getStoreOptions("postgres")));
-    federation = LocalFederation.start(definition, List.of(), 2);
-    client = federation.getClient(0);
-  }
-
-  private Connection connect(int mediatorIndex, String token) throws SQLException {
-    String address =
-        federation.getClusterFile().getNodes("mediator").get(mediatorIndex).formatAddress(2);
-    return DriverManager.getConnection("jdbc:postgresql://" + address + "/docfed", "any", token);
-  }
-
-  private Connection connect() throws SQLException {
-    return connect(0, client.token());
-  }
-
-  @CanIgnoreReturnValue
-  private static int execute(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-      return statement.getUpdateCount();
-    }
-  }
-
-  private static List<String> query(Connection connection, String sql, Object... parameters)
-      throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setObject(index + 1, parameters[index]);
+/** Transactions of several documents commit once or not at all, within the user's policy. */
+class TransactionTest extends WritableFederationTest {
+  @Test
+  void failureAfterACommitInvitesNoSecondCommit() throws Exception {
+    try (Connection connection = connect()) {
+      insertOrders(connection, 80, 2);
+      String sql = "UPDATE orders SET total = total + 1 WHERE id = %d";
+      String returning = sql.formatted(80) + " RETURNING lines";
+      execute(connection, "SET amendment_id = 'returning'");
+      federation.stopSource("stock");
+      try {
+        assertRefused(connection, returning, "40003", "amendment_id = 'returning'");
+      } finally {
+        federation.startStoppedSources();
       }
-      List<String> values = new ArrayList<>();
-      try (ResultSet rows = statement.executeQuery()) {
-        while (rows.next()) {
-          values.add(rows.getString(1));
-        }
+      assertThat(query(connection, returning)).containsExactly("[]");
+      federation.stopSource("stock");
+      try {
+        assertRefused(
+            connection,
+            sql.formatted(81) + "; SELECT lines FROM orders WHERE id = 81",
+            "40003",
+            "1 write statements of this request have committed");
+      } finally {
+        federation.startStoppedSources();
       }
-      return values;
-    }
-  }
-
-  /** Odd ids are in the embedded source, and even ones in PostgreSQL. */
-  private static void insertOrders(Connection connection, int firstId, int count)
-      throws SQLException {
-    assertThat(
-            execute(
-                connection,
-                "INSERT INTO orders (id, region, total) SELECT i, CASE WHEN i %% 2 = 1 THEN 'N' ELSE 'S' END, 100 FROM generate_series(%d, %d) i"
-                    .formatted(firstId, firstId + count - 1)))
-        .isEqualTo(count);
-  }
-
-  private static void assertRefused(
-      Connection connection, String sql, String sqlState, String text) {
-    assertThatThrownBy(() -> execute(connection, sql))
-        .isInstanceOfSatisfying(
-            SQLException.class, e -> assertThat(e.getSQLState()).as("%s", e).isEqualTo(sqlState))
-        .hasMessageContaining(text);
-  }
-
-  @Test
-  void statementsInsertMoveAndDeleteDocumentsUnderOneVersion() throws SQLException {
-    try (Connection connection = connect()) {
-      assertThat(
-              query(
-                  connection,
-                  "INSERT INTO orders (id, region, total, placed_at, extra, lines) VALUES (?, 'N', ?, ?, '{\"a\": 1.50}', '[{\"number\": 1, \"quantity\": 5}]'), (2, 'S', 2.005, NULL, NULL, '[]') RETURNING total",
-                  1L,
-                  new BigDecimal("1.10"),
-                  LocalDateTime.of(2027, 1, 2, 3, 4)))
-          .containsExactly("1.10", "2.01");
-      List<String> versions =
-          query(
-              connection,
-              "UPDATE orders o SET region = CASE WHEN region IS DISTINCT FROM 'N' THEN 'N' ELSE 'S' END, total = total + ?, ratios = ARRAY[0.1, id], code = 'it''s ' || id WHERE id <= ? AND NOT EXISTS (SELECT 1 FROM o.lines l WHERE l.quantity > 9) RETURNING _version",
-              10,
-              2);
-      assertThat(versions).hasSize(2).containsOnly(versions.getFirst());
-      assertThat(client.getDocument("orders", 1).requireSuccess().toString())
-          .contains(
-              "\"region\":\"S\"", "11.1", "[0.1,1", "it's 1", "2027-01-02T03:04", "\"quantity\":5");
-      assertThat(query(connection, "DELETE FROM orders WHERE id <= 2 RETURNING code || ?", "!"))
-          .containsExactly("it's 1!", "it's 2!");
-      assertThat(execute(connection, "DELETE FROM orders WHERE id <= 2")).isZero();
-    }
-  }
-
-  @Test
-  void insertRefusesSurplusColumns() throws SQLException {
-    try (Connection connection = connect()) {
-      assertRefused(
-          connection,
-          "INSERT INTO orders (id, region, total) SELECT 50, 'N', 1, 2",
-          "42601",
-          "its query has 4");
-    }
-  }
-
-  @Test
-  void timesAreStoredInUtcWhateverTheSessionsZone() throws SQLException {
-    try (Connection connection = connect()) {
-      execute(connection, "SET TimeZone = 'Asia/Tokyo'");
-      String instant = "timestamptz '2027-01-02 12:00+09'";
-      assertThat(
-              query(
-                  connection,
-                  "INSERT INTO orders (id, region, total, placed_at) VALUES (60, 'N', 1, %s), (61, 'N', 1, timestamp '2027-01-02 03:00'), (62, 'N', 1, '2027-01-02 12:00+09') RETURNING placed_at"
-                      .formatted(instant)))
-          .hasSize(3)
-          .containsOnly("2027-01-02 03:00:00");
-      assertThat(
-              query(
-                  connection,
-                  "UPDATE orders SET placed_at = now() WHERE id IN (60, 61) RETURNING placed_at = now()"))
-          .containsExactly("t", "t");
+      assertThat(query(connection, "SELECT total FROM orders WHERE id IN (80, 81)"))
+          .containsExactly("101.00", "101.00");
     }
   }
 
@@ -353,6 +222,51 @@ class TransactionTest {
       assertRefused(restricted, "UPDATE orders SET region = 'S'" + filter, "42501", "row filter");
       assertThat(query(restricted, "UPDATE orders SET total = 7" + filter + " RETURNING id"))
           .containsExactly("401", "403");
+
+      String raise = "UPDATE orders SET total = total + 1" + filter;
+      execute(connection, "SET amendment_id = 'nightly'");
+      assertThat(execute(connection, raise)).isEqualTo(4);
+      execute(restricted, "SET amendment_id = 'nightly'");
+      assertRefused(restricted, raise, "23505", "nightly");
+    }
+  }
+
+  @Test
+  void moveOfAHiddenFieldIntoADatabaseNeedsTrust() throws SQLException {
+    String policy =
+        "{\"role\": \"officer\", \"hidden_fields\": [\"code\"], \"trusted_rules\": [%s]}";
+    String move = "UPDATE orders SET region = '%s' WHERE id = %d";
+    try (Connection connection = connect();
+        Connection restricted =
+            connect(0, client.defineUser("rita", Json.parseObject(policy.formatted(""))).token());
+        Connection trusted =
+            connect(
+                0,
+                client
+                    .defineUser("tom", Json.parseObject(policy.formatted("\"column_types\"")))
+                    .token())) {
+      insertOrders(connection, 410, 2);
+      assertRefused(restricted, move.formatted("S", 411), "42501", "column_types");
+      assertThat(execute(restricted, move.formatted("N", 410))).isEqualTo(1);
+      assertThat(execute(trusted, move.formatted("S", 411))).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void swapOfUniqueValuesIsRefusedAsInPostgresql() throws Exception {
+    String swap = "UPDATE orders SET code = 'c' || 842 - id WHERE id IN (420, 422)";
+    try (Connection connection = connect();
+        Connection owner = postgres.getServer().connect("postgres")) {
+      insertOrders(connection, 420, 3);
+      execute(connection, "UPDATE orders SET code = 'c' || id WHERE id IN (420, 422)");
+      execute(
+          owner,
+          "CREATE TEMP TABLE orders (id bigint, code text UNIQUE); INSERT INTO orders VALUES (420, 'c420'), (422, 'c422')");
+
+      assertRefused(owner, swap, "23505", "orders_code_key");
+      assertRefused(connection, swap, "22023", "orders_code_key");
+      execute(connection, "UPDATE orders SET code = NULL WHERE id IN (420, 422)");
+      assertThat(query(connection, swap + " RETURNING code")).containsExactly("c422", "c420");
     }
   }
 
@@ -478,35 +392,5 @@ class TransactionTest {
         assertThat(e.getSQLState()).as("%s", e).isIn("HV00N", "58000", "40001", "40003", "53000");
       }
     }
-  }
-
-  @Test
-  void psycopgWritesWithAutocommitAndIsRefusedWithout() throws Exception {
-    String python = System.getenv("DOCFED_RECENT_PYTHON");
-    Assumptions.assumeTrue(python != null, "DOCFED_RECENT_PYTHON is not set");
-    String script =
-        """
-        import datetime, psycopg, sys
-        insert = "INSERT INTO orders (id, region, total, placed_at) VALUES (%s, %s, %s, %s) RETURNING id"
-        with psycopg.connect(sys.argv[1]) as connection:
-            try:
-                connection.execute(insert, (700, "N", 1, None))
-            except psycopg.Error as error:
-                print(error.sqlstate)
-        with psycopg.connect(sys.argv[1], autocommit=True) as connection:
-            connection.cursor().executemany(insert, [(i, "S", 1.5, datetime.datetime(2027, 1, 1)) for i in (700, 701)])
-            cursor = connection.execute("UPDATE orders SET total = %s WHERE id = ANY(%s) RETURNING total", (3, [700, 701]))
-            print(cursor.statusmessage, cursor.fetchall())
-        """;
-    String url =
-        "postgresql://any:%s@%s/docfed"
-            .formatted(
-                client.token(),
-                federation.getClusterFile().getNodes("mediator").getFirst().formatAddress(2));
-    assertThat(
-            Commands.runCommand(new ProcessBuilder(python, "-c", script, url))
-                .requireSuccess()
-                .lines())
-        .containsExactly("25001", "UPDATE 2 [(Decimal('3.00'),), (Decimal('3.00'),)]");
   }
 }

@@ -10,9 +10,11 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,9 @@ public final class AttemptRegistry {
   /** By attempt: the document that it gives a header, until the stream has a new row of it. */
   private final Map<String, DocumentId> emptyDocumentsByAttempt = new HashMap<>();
 
+  /** Those of {@link #watchDocuments} that have had no event or read since. */
+  private final Set<DocumentId> unchangedIds = new HashSet<>();
+
   private final Runnable wakeUpSession;
   private MirrorCondition condition = MirrorCondition.NOT_LOADED;
   private long receivedBarrierNumber;
@@ -94,7 +99,7 @@ public final class AttemptRegistry {
    * Returns a future that completes once the log has passed a barrier that is emitted from now on,
    * or, with an id, once it has that document's changes before the barrier.
    */
-  synchronized CompletableFuture<Boolean> requestBarrier(@Nullable DocumentId id) {
+  public synchronized CompletableFuture<Boolean> requestBarrier(@Nullable DocumentId id) {
     if (closedError != null) {
       return CompletableFuture.failedFuture(closedError);
     }
@@ -126,6 +131,25 @@ public final class AttemptRegistry {
   @CanIgnoreReturnValue
   synchronized boolean endWatch(String attemptId) {
     return emptyDocumentsByAttempt.remove(attemptId) != null;
+  }
+
+  /** Replaces the documents of {@link #listSettledIds}. */
+  public synchronized void watchDocuments(IdList ids) {
+    unchangedIds.clear();
+    ids.forEach(unchangedIds::add);
+  }
+
+  /**
+   * Returns the watched documents that have had no event since, and have no attempt. Returns none
+   * if the mirror lacks rows that it does not list as invalid.
+   */
+  public synchronized IdList listSettledIds() {
+    for (Attempt attempt : attemptsById.values()) {
+      if (attempt.selection != null) {
+        unchangedIds.remove(attempt.selection.id());
+      }
+    }
+    return condition.hasUnlistedRows() ? IdList.EMPTY : IdList.copyOf(unchangedIds);
   }
 
   synchronized boolean isReleased(String attemptId) {
@@ -213,6 +237,7 @@ public final class AttemptRegistry {
    * whole document has not seen, or means that the prepared transaction has been lost.
    */
   public synchronized void recordEvent(RowKey key, boolean isDelete) {
+    unchangedIds.remove(key.id());
     if (!isDelete && !emptyDocumentsByAttempt.isEmpty()) {
       emptyDocumentsByAttempt.values().removeIf(id -> id.equals(key.id()));
     }
@@ -223,11 +248,13 @@ public final class AttemptRegistry {
 
   /** Only the loss of an attempt's locks lets a truncation reach its rows. */
   public synchronized void recordTruncation() {
+    unchangedIds.clear();
     holdBatchIf(_ -> true);
   }
 
   /** A read returns the values from before a prepared transaction, which would overwrite it. */
   public synchronized void recordRead(IdList ids) {
+    ids.forEach(unchangedIds::remove);
     holdBatchIf(selection -> ids.contains(selection.id()));
   }
 
@@ -303,6 +330,11 @@ public final class AttemptRegistry {
         || condition.invalidRows().stream()
             .anyMatch(
                 row -> selection.id().equals(row.key().id()) && selection.contains(row.key()));
+  }
+
+  /** Returns the mirror's condition as of the last commit. */
+  public synchronized MirrorCondition getCondition() {
+    return condition;
   }
 
   /** Fails all present and future waiters. */

@@ -156,7 +156,7 @@ public final class AttemptResolver {
   }
 
   /** Returns the attempts whose transactions this history has prepared. */
-  private List<String> listPreparedIds() {
+  List<String> listPreparedIds() {
     return listClusterNames().stream()
         .filter(Predicate.not(this::isInherited))
         .map(name -> requireNonNull(parseAttemptId(name)))

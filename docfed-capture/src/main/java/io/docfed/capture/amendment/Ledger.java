@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * journal/live-divergence.md.
  */
 final class Ledger {
-  /** A comparison ends at so many lost attempts. Later ones are found once those are settled. */
-  static final int MAX_LOST_COUNT = 1000;
-
   /**
    * The database holds every attempt of the log up to one.
    *
@@ -61,16 +58,19 @@ final class Ledger {
   private final List<CommittedAttempt> lostAttempts = new ArrayList<>();
   private Watermark nextWatermark;
   private boolean hasUnknownWatermark;
+  private boolean isTruncated;
 
   /**
    * Compares entries with the log, which must be read after them.
    *
    * @param attemptReader returns the next attempts from a commit number on
+   * @param maxLostCount where the comparison ends. Later attempts are found once those are settled
    */
   Ledger(
       AttemptResolver names,
       List<LedgerEntry> entries,
-      LongFunction<List<CommittedAttempt>> attemptReader) {
+      LongFunction<List<CommittedAttempt>> attemptReader,
+      int maxLostCount) {
     this.names = names;
     for (LedgerEntry entry : entries) {
       String attemptId = names.parseAttemptId(entry.name());
@@ -88,7 +88,8 @@ final class Ledger {
         page = attemptReader.apply(page.getLast().firstNumber() + 1)) {
       for (CommittedAttempt attempt : page) {
         compareAttempt(attempt);
-        if (lostAttempts.size() == MAX_LOST_COUNT) {
+        if (lostAttempts.size() == maxLostCount) {
+          isTruncated = true;
           unknownEntries.clear();
           return;
         }
@@ -123,6 +124,11 @@ final class Ledger {
   /** Returns the log's attempts without an entry, in commit order. */
   List<CommittedAttempt> getLostAttempts() {
     return lostAttempts;
+  }
+
+  /** Returns whether further attempts may be lost, after {@link #getLostAttempts}. */
+  boolean isTruncated() {
+    return isTruncated;
   }
 
   /** Describes the database's attempts that the log lacks. */

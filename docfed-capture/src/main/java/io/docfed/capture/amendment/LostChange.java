@@ -134,8 +134,9 @@ final class LostChange {
   private boolean matchesBeforeImage(RowChange change, @Nullable Row current) {
     Row before = change.before();
     if (before == null || current == null) {
+      // A deleted row that is absent proves no loss: its table may not have been restored yet.
       return current == null
-          && (before == null || change.after() == null || listChangedFields(change).isEmpty());
+          && (before == null || (change.after() != null && listChangedFields(change).isEmpty()));
     }
     return listChangedFields(change).stream()
         .allMatch(field -> Objects.equals(before.get(field), current.get(field)));

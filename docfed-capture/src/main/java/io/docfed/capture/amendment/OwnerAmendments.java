@@ -44,6 +44,9 @@ public final class OwnerAmendments implements AutoCloseable {
 
   private record OpenAttempt(LockedDocument document, long startNanos) {}
 
+  /** Why the session of the registry must resynchronize. */
+  private record Discontinuity(@Nullable AttemptRegistry registry, String reason) {}
+
   /** A prepared attempt. Its future completes when {@link #endPrepare} may be called. */
   public record PendingRelease(
       String attemptId,
@@ -60,7 +63,7 @@ public final class OwnerAmendments implements AutoCloseable {
   private volatile @Nullable AttemptRegistry registry;
 
   private volatile boolean isStreaming;
-  private volatile boolean isLedgerMissing;
+  private volatile @Nullable Discontinuity discontinuity;
   private long lastCompactionNanos;
 
   public OwnerAmendments(CaptureEnvironment environment) {
@@ -69,7 +72,7 @@ public final class OwnerAmendments implements AutoCloseable {
   }
 
   /** A source without amendments never opens it. */
-  private synchronized OwnerWriter getWriter() {
+  public synchronized OwnerWriter getWriter() {
     if (writer == null) {
       writer = environment.database().openWriter();
     }
@@ -92,13 +95,22 @@ public final class OwnerAmendments implements AutoCloseable {
 
   /** Accepts calls, until {@link #endSession}. */
   public void beginSession(AttemptRegistry sessionRegistry) {
-    if (isLedgerMissing) {
-      isLedgerMissing = false;
-      throw new ContinuityException(
-          "its ledger has been emptied, dropped, or taken over by a copy of the cluster");
+    Discontinuity found = discontinuity;
+    if (found != null && sessionRegistry.equals(found.registry())) {
+      throw new ContinuityException(found.reason());
     }
     registry = sessionRegistry;
     isStreaming = true;
+  }
+
+  /** Returns that of the session that accepts calls, or null. */
+  public @Nullable AttemptRegistry findStreamingRegistry() {
+    return isStreaming ? registry : null;
+  }
+
+  /** Makes the next {@link #beginSession} of the registry's session throw. */
+  public void requestResynchronization(@Nullable AttemptRegistry sessionRegistry, String reason) {
+    discontinuity = new Discontinuity(sessionRegistry, reason);
   }
 
   public void endSession(AttemptRegistry sessionRegistry) {
@@ -314,7 +326,16 @@ public final class OwnerAmendments implements AutoCloseable {
     long nanos = environment.clock().getAsLong();
     if (isStreaming && nanos - lastCompactionNanos >= COMPACTION_INTERVAL.toNanos()) {
       lastCompactionNanos = nanos;
-      runOrLog(() -> isLedgerMissing = !createReconciler().compactLedger());
+      runOrLog(this::compactLedger);
+    }
+  }
+
+  private void compactLedger() {
+    AttemptRegistry session = registry;
+    if (!createReconciler().compactLedger()) {
+      requestResynchronization(
+          session,
+          "its ledger has been emptied, dropped, restored, or taken over by a copy of the cluster");
     }
   }
 

@@ -71,7 +71,8 @@ public final class Reconciler {
   }
 
   private Ledger compareEntries(List<LedgerEntry> entries) {
-    return new Ledger(names, entries, this::readAttempts);
+    return new Ledger(
+        names, entries, this::readAttempts, environment.limits().maxLostAttemptCount());
   }
 
   /** Returns the ledger after a compaction, which gives it a watermark. */
@@ -156,7 +157,7 @@ public final class Reconciler {
   /** Returns false if the ledger was replaced, so that only a new session can tell what is lost. */
   boolean compactLedger() {
     Ledger ledger = compareEntries(writer.get().readLedger());
-    if (!ledger.isProven() && !ledger.agreesWithLog()) {
+    if (!ledger.agreesWithLog() && (!ledger.isProven() || isReplaced(ledger))) {
       return false;
     }
     Ledger.Update compaction = ledger.findCompaction();
@@ -166,20 +167,34 @@ public final class Reconciler {
     return true;
   }
 
+  /**
+   * An attempt that is still prepared looks lost too. One that has committed in the log, and is not
+   * prepared afterwards, must be in a later reading.
+   */
+  private boolean isReplaced(Ledger earlier) {
+    Set<String> finishedIds =
+        new HashSet<>(Lists.transform(earlier.getLostAttempts(), CommittedAttempt::attemptId));
+    names.listPreparedIds().forEach(finishedIds::remove);
+    Ledger later = compareEntries(writer.get().readLedger());
+    return !later.describeNewerAttempts().isEmpty()
+        || later.getLostAttempts().stream()
+            .anyMatch(attempt -> finishedIds.contains(attempt.attemptId()));
+  }
+
   /** Applies an operator's decision, and describes what remains. */
   Reconcile.Report applyDecision(Reconcile decision) {
-    Predicate<CommittedAttempt> isSelected =
-        attempt ->
-            decision.versions().isEmpty()
-                || decision.versions().stream()
-                    .map(version -> version - attempt.firstNumber())
-                    .anyMatch(offset -> offset >= 0 && offset < attempt.amendmentCount());
     List<String> refusals = List.of();
     Ledger ledger = readCompactedLedger();
+    Predicate<CommittedAttempt> isSelected =
+        decision.includesUnlisted()
+            ? _ -> true
+            : selectAttempts(ledger.getLostAttempts(), decision.versions())::contains;
     for (boolean hasChanged = true; hasChanged; ledger = readCompactedLedger()) {
       List<CommittedAttempt> selected =
           ledger.getLostAttempts().stream().filter(isSelected).toList();
       if (decision.keepsNewer() && !ledger.describeNewerAttempts().isEmpty()) {
+        // First, because nothing reveals a missing id once the ledger agrees with the log.
+        getRecords().commitMissingIds();
         tryUpdate(
             ledger.removeNewerAttempts(
                 environment.log().readSnapshot(environment.lifetime()).number()));
@@ -207,7 +222,28 @@ public final class Reconciler {
           "the prepared transaction whose name ends in %s, which may have been acknowledged: unless a copy of this cluster is running, commit it or roll it back in the database"
               .formatted(name));
     }
-    return new Reconcile.Report(refusals, newerLines);
+    return new Reconcile.Report(refusals, ledger.isTruncated(), newerLines);
+  }
+
+  /** Returns the listed attempts with one of the versions, or all listed ones for no version. */
+  private static Set<CommittedAttempt> selectAttempts(
+      List<CommittedAttempt> listed, List<Long> versions) {
+    Set<CommittedAttempt> selected = new HashSet<>(versions.isEmpty() ? listed : List.of());
+    for (long version : versions) {
+      selected.add(
+          listed.stream()
+              .filter(
+                  attempt ->
+                      version >= attempt.firstNumber()
+                          && version < attempt.firstNumber() + attempt.amendmentCount())
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new DocfedException(
+                          ErrorCode.INVALID_REQUEST,
+                          "version %d is not among the listed amendments".formatted(version))));
+    }
+    return selected;
   }
 
   /**

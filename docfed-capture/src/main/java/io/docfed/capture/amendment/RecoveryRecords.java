@@ -10,6 +10,7 @@ import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.model.catalog.Source;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.node.recovery.AmendmentIds;
 import io.docfed.source.wire.AmendmentRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,26 @@ public final class RecoveryRecords {
         .filter(amendment -> amendment.sourceNames().contains(environment.source().name()))
         .map(AmendmentRecord::createLedgerEntry)
         .toList();
+  }
+
+  /**
+   * Commits the id of each recorded amendment that the log lacks, so that a resend has no effect.
+   * Reads all records, because their numbers are those of the amendments' read snapshots.
+   */
+  void commitMissingIds() {
+    List<AmendmentRecord> batch = new ArrayList<>();
+    AmendmentRecord.scanLedger(
+        writer,
+        0,
+        amendment -> {
+          batch.add(amendment);
+          if (batch.size() == MAX_LISTED_COUNT) {
+            AmendmentIds.commitIds(batch, environment.log(), environment.lifetime());
+            batch.clear();
+          }
+          return true;
+        });
+    AmendmentIds.commitIds(batch, environment.log(), environment.lifetime());
   }
 
   /** Describes the first amendments that follow the log's last one, and that the log lacks. */

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest state of each row that has changed since the mirror's last commit. The rows of a full
@@ -76,6 +77,11 @@ public final class Batch implements AutoCloseable {
     return replacesAnyFragment()
         || changedRows.mayContain(id)
         || scannedParts.stream().anyMatch(part -> part.mayContain(id));
+  }
+
+  /** Returns null if the key has no change, or if finding it would read the disk. */
+  public @Nullable RowState findChangedRow(RowKey key) {
+    return changedRows.findOnHeap(key);
   }
 
   public long getByteCount() {

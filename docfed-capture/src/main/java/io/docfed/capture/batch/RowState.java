@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param includesItems whether the key is a header's, and the batch has all items of its document
  */
 public record RowState(@Nullable CapturedRow row, boolean isReplacement, boolean includesItems) {
-  static final RowState DELETED = new RowState(null, true, false);
+  public static final RowState DELETED = new RowState(null, true, false);
 
   /** Returns the state after {@code earlier} and then this. The operation is associative. */
   RowState mergeOver(RowState earlier) {

@@ -73,6 +73,11 @@ final class SortedRows implements AutoCloseable {
     }
   }
 
+  /** The result lacks the fields that only a spilled state of the key has. */
+  @Nullable RowState findOnHeap(RowKey key) {
+    return newest.get(key);
+  }
+
   boolean mayContain(DocumentId id) {
     RowKey next = newest.ceilingKey(RowKey.ofHeader(id));
     return file != null || (next != null && id.equals(next.id()));

@@ -144,9 +144,7 @@ public final class MirrorReader {
 
       @Override
       protected @Nullable IdList computeNext() {
-        IdList ids =
-            findIds(listOwnShards(), null, Selection.of().withRange(range))
-                .limit(ID_PAGE_SIZE, false);
+        IdList ids = readIdPage(range);
         if (ids.isEmpty()) {
           return endOfData();
         }
@@ -154,6 +152,17 @@ public final class MirrorReader {
         return ids;
       }
     };
+  }
+
+  /** Returns the first ids of the range that have a row in the mirror. */
+  public IdList readIdPage(IdRange range) {
+    return findIds(listOwnShards(), null, Selection.of().withRange(range))
+        .limit(ID_PAGE_SIZE, false);
+  }
+
+  /** Returns those of the ids that have no row in the mirror. */
+  public IdList findAbsentIds(IdList ids) {
+    return ids.subtract(IdList.copyOf(fetchDocuments(ids).keySet()));
   }
 
   /** Returns those of at most {@link #ID_PAGE_SIZE} ids whose header another partition holds. */

@@ -70,6 +70,7 @@ public final class HostAgent {
   private List<Object> loadedState = List.of();
   private @Nullable ClusterDefinition followedVersion;
   private @Nullable PlacementState followedPlacement;
+  private List<Topology.Node> followedLogMembers = List.of();
 
   private HostAgent(ClusterDirectory directory, String hostName) throws IOException {
     this.directory = directory;
@@ -200,13 +201,15 @@ public final class HostAgent {
     PlacementState placement =
         new PlacementLog(definitions.getCommitLog())
             .readOrInitialize(() -> HostsFile.createPlacement(directory, config), deadline);
-    // The members change only during a move, which is in the placement until they have.
+    List<Topology.Node> logMembers = definitions.getCommitLog().listKnownMembers();
     if (!placement.equals(followedPlacement)
+        || !logMembers.equals(followedLogMembers)
         || placement.moves().stream()
             .anyMatch(move -> move.promotionVersion() == Move.LOG_PROMOTION)) {
       PlacementFile.updateLogMembers(
           directory.path(), placement, config.getTopology(), connection.getTransport(), deadline);
       followedPlacement = placement;
+      followedLogMembers = logMembers;
     }
     long activeVersion = definitions.getCommitLog().readHead(deadline).definitionVersion();
     List<ClusterDefinition> versions = new ArrayList<>();

@@ -54,6 +54,7 @@ final class NodeSupervisor {
   private final ClusterDirectory directory;
   private final String hostName;
   private final Predicate<Topology.Node> isServing;
+  private final List<Topology.Node> initialLearners;
   private final Map<String, Backoff> backoffsByName = new HashMap<>();
   private final Map<ProcessHandle, Deadline> killTimes = new HashMap<>();
   private final Map<String, Deadline> retirementEnds = new HashMap<>();
@@ -67,6 +68,7 @@ final class NodeSupervisor {
     this.directory = directory;
     this.hostName = hostName;
     this.isServing = isServing;
+    initialLearners = PlacementFile.read(directory.path()).learners();
     outdated = OutdatedProcesses.read(directory);
     bytesByName =
         CacheBuilder.newBuilder()
@@ -126,8 +128,24 @@ final class NodeSupervisor {
         List.of(
             Objects.requireNonNullElse(
                 directory.path().resolve("nodes").toFile().list(), new String[0])),
+        placement == null ? List.of() : listStrayNodes(processes, nodes, placement),
         deletedNames,
         problems);
+  }
+
+  /** {@code cluster start} has started them from files that were older than the placement. */
+  private List<Topology.Node> listStrayNodes(
+      NodeProcesses processes, List<NodeConfig> assigned, PlacementState placement) {
+    return Stream.concat(
+            initialLearners.stream(), PlacementFile.read(directory.path()).removed().stream())
+        .filter(node -> node.host().equals(hostName))
+        .filter(node -> assigned.stream().noneMatch(other -> other.getName().equals(node.name())))
+        .filter(node -> !placement.listRetiredNodes().contains(node))
+        .filter(
+            node ->
+                Files.exists(directory.getNodeDirectory(node.name()))
+                    || processes.findAnyProcess(node.name()).isPresent())
+        .toList();
   }
 
   private void restartNode(NodeProcesses processes, NodeConfig node) throws IOException {

@@ -31,7 +31,10 @@ public final class BackupCommand implements Callable<Integer> {
           "Accept that the backup lacks the unmapped columns and properties of managed databases.")
   private boolean mappedFieldsOnly;
 
-  @Option(names = "--incremental", description = "Add the later commits to the backup in BACKUP.")
+  @Option(
+      names = "--incremental",
+      description =
+          "Add the later commits to the backup in BACKUP, with a new full one if that is needed.")
   private boolean isIncremental;
 
   @Option(
@@ -66,32 +69,37 @@ public final class BackupCommand implements Callable<Integer> {
     if (fullIntervalHours != null && !(isContinuous && fullIntervalHours > 0)) {
       throw new CommandException("--full-every needs --continuous, and a positive number");
     }
-    FullBackup fullBackup = new FullBackup(dataDirectory.getPath(), mappedFieldsOnly);
+    FullBackup fullBackup = new FullBackup(dataDirectory.getPath(), mappedFieldsOnly, null);
+    Duration interval =
+        Duration.ofSeconds(intervalSeconds == null ? DEFAULT_INTERVAL_SECONDS : intervalSeconds);
     try (BackupLocation location = new BackupLocation(storage.createSettings(outputLocation))) {
       if (isContinuous) {
-        new ContinuousBackup(
-                dataDirectory.getPath(),
-                location,
-                fullBackup,
-                Duration.ofSeconds(
-                    intervalSeconds == null ? DEFAULT_INTERVAL_SECONDS : intervalSeconds),
-                Duration.ofSeconds(
-                    (int) (3600 * (fullIntervalHours == null ? 168 : fullIntervalHours))))
+        Duration fullInterval =
+            Duration.ofSeconds(
+                (int) (3600 * (fullIntervalHours == null ? 168 : fullIntervalHours)));
+        new ContinuousBackup(dataDirectory.getPath(), location, fullBackup, interval, fullInterval)
             .runUntilStopped();
       } else if (isIncremental) {
-        try (IncrementalBackup increments =
-            new IncrementalBackup(dataDirectory.getPath(), location.openBackup(RestorePoint.END))) {
-          increments.addCommits();
-          while (intervalSeconds != null) {
-            Thread.sleep(Duration.ofSeconds(intervalSeconds));
-            increments.addCommitsUnlessUnavailable();
-          }
-        }
+        addIncrements(location, interval);
       } else {
         location.checkEmpty();
         var _ = fullBackup.writeBackup(location::claimBackup);
       }
     }
     return 0;
+  }
+
+  private void addIncrements(BackupLocation location, Duration interval)
+      throws IOException, InterruptedException {
+    BackupDirectory backup = location.openBackup(RestorePoint.END);
+    FullBackup fullBackup =
+        new FullBackup(
+            dataDirectory.getPath(), mappedFieldsOnly || backup.lacksUnmappedData(), null);
+    ContinuousBackup series =
+        new ContinuousBackup(dataDirectory.getPath(), location, fullBackup, interval, null);
+    BackupDirectory newest = series.saveCommits(backup);
+    if (intervalSeconds != null) {
+      series.continueUntilStopped(newest);
+    }
   }
 }

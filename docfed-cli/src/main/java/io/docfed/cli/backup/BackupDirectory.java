@@ -14,6 +14,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigException;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
+import io.docfed.source.backup.ShardBackup;
 import io.docfed.storage.DataFormat;
 import io.docfed.storage.DurableFiles;
 import io.docfed.storage.ObjectStorage;
@@ -143,6 +144,20 @@ record BackupDirectory(ObjectStorage storage) {
         : new LogPosition(Long.parseLong(readSnapshot()), Long.parseLong(checksum));
   }
 
+  /** The manifests of earlier releases lack the position's checksum, which a shard's file has. */
+  LogPosition readPosition(Federation federation) throws IOException {
+    LogPosition position = findPosition();
+    if (position != null) {
+      return position;
+    }
+    for (Shard shard : federation.getShards()) {
+      if (findInheritedFile(shard).exists()) {
+        return ShardBackup.readPosition(findInheritedFile(shard), shard);
+      }
+    }
+    throw new CommandException(this + " holds no shard of this cluster");
+  }
+
   /** Returns a commit from which on the backup can restore every later one that it holds. */
   long readLogEnd() throws IOException {
     return Long.parseLong(readManifest().getProperty("log_end", readSnapshot()));
@@ -206,6 +221,23 @@ record BackupDirectory(ObjectStorage storage) {
   /** Returns the columns whose data the shard's file lacks, or null if the backup did not check. */
   @Nullable String readUnmappedNames(Shard shard) throws IOException {
     return readManifest().getProperty(UNMAPPED_PREFIX + shard.getName());
+  }
+
+  /** Returns whether the backup was taken with --mapped-fields-only, and needed that. */
+  boolean lacksUnmappedData() throws IOException {
+    Properties manifest = readManifest();
+    return manifest.stringPropertyNames().stream()
+        .anyMatch(key -> key.startsWith(UNMAPPED_PREFIX) && !manifest.getProperty(key).isEmpty());
+  }
+
+  /** Returns whether the shard is in a range that was added after the backup, so has no file. */
+  boolean precedesRange(Shard shard) throws IOException {
+    Properties manifest = readManifest();
+    return findPosition() != null
+        && manifest.containsKey("shards." + shard.source())
+        && !findInheritedFile(shard).exists()
+        && shard.listLineage().stream()
+            .noneMatch(ancestor -> manifest.containsKey(UNMAPPED_PREFIX + ancestor.getName()));
   }
 
   private Properties readManifest() throws IOException {

@@ -1,5 +1,7 @@
 package io.docfed.cli.backup;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.docfed.cli.io.CommandException;
 import io.docfed.objectstorage.EncryptedStorage;
 import io.docfed.objectstorage.StorageSettings;
@@ -14,8 +16,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@code --output} or {@code --from} names: one backup, or a series, whose backups are in
- * subdirectories that are named after their times.
+ * What {@code --output} or {@code --from} names: a series, whose backups are in subdirectories that
+ * are named after their times, or one backup, whose successors are in such subdirectories.
  */
 final class BackupLocation implements AutoCloseable {
   private static final DateTimeFormatter TIME_FORMAT =
@@ -83,16 +85,15 @@ final class BackupLocation implements AutoCloseable {
   }
 
   /**
-   * Returns the single backup, or the newest complete one of a series that is not after the point,
-   * or else its oldest. Returns null without a complete backup.
+   * Returns the newest complete backup that is not after the point, or else the oldest. Returns
+   * null without a complete backup.
    */
   @Nullable BackupDirectory findBackup(RestorePoint point) throws IOException {
-    BackupDirectory backup = findCompleteBackup(root);
-    if (backup != null) {
-      return backup;
-    }
-    for (String name : listSeriesNames().reversed()) {
-      BackupDirectory candidate = findCompleteBackup(root.resolveDirectory(name));
+    BackupDirectory backup = null;
+    for (ObjectStorage storage :
+        Iterables.concat(
+            Lists.transform(listSeriesNames().reversed(), root::resolveDirectory), List.of(root))) {
+      BackupDirectory candidate = findCompleteBackup(storage);
       if (candidate != null) {
         backup = candidate;
         if (point.isAtOrAfter(candidate)) {

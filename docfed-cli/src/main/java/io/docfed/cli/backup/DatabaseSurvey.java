@@ -75,6 +75,7 @@ final class DatabaseSurvey {
   private final List<DatabaseState> states = new ArrayList<>();
   private final Map<String, NodeConfig> localNodesByShard = new LinkedHashMap<>();
   private final Map<String, SurvivingDatabase> databasesByShard = new LinkedHashMap<>();
+  private boolean hasRecordOfSources;
 
   private DatabaseSurvey(
       LocalCluster cluster,
@@ -109,6 +110,7 @@ final class DatabaseSurvey {
       }
       survey.compareDatabases();
       survey.compareLiveDatabases();
+      survey.checkSourcesAreRecorded();
       return survey.result;
     } finally {
       survey.liveSurvey.close();
@@ -240,7 +242,7 @@ final class DatabaseSurvey {
     checkKnownSources(name, database.listKnownSources());
     liveSurvey.addManagedDatabase(shard, database);
     if (isNewer) {
-      checkAmendmentIds(name, database);
+      checkAmendmentIds(name, database.readAmendmentIdStart());
       result.rebaselinedNodes().addAll(localNodes);
     } else if (isEmpty && hasBackup) {
       // The log holds no adopted rows.
@@ -258,7 +260,17 @@ final class DatabaseSurvey {
                         : isNewer ? ", which the backup lacks" : ", which the backup has"));
   }
 
+  /** A directory in which nodes have run has the federation file of the last applied edit. */
+  private void checkSourcesAreRecorded() {
+    if (!hasRecordOfSources && !cluster.getDirectory().hasNodeLogs()) {
+      addDoubt(
+          BackupDirectory.FEDERATION_NAME,
+          "no database has a record of the federation's sources, so answers would lack any source that was added after this file was written; if one was, accept this, and apply the edit again");
+    }
+  }
+
   private void checkKnownSources(String shardName, List<String> sourceNames) {
+    hasRecordOfSources |= !sourceNames.isEmpty();
     for (String sourceName : sourceNames) {
       if (config.federation().findSource(sourceName) == null) {
         addDoubt(
@@ -269,8 +281,7 @@ final class DatabaseSurvey {
     }
   }
 
-  private void checkAmendmentIds(String shardName, SurvivingDatabase database) {
-    long startNumber = database.readAmendmentIdStart();
+  private void checkAmendmentIds(String shardName, long startNumber) {
     if (startNumber > log.getHeadNumber()) {
       addDoubt(
           shardName,
@@ -339,7 +350,9 @@ final class DatabaseSurvey {
 
   private void addLiveDatabase(Source source) {
     try {
-      checkKnownSources(source.name(), liveSurvey.addLiveSource(source));
+      LiveSurvey.LedgerSummary ledger = liveSurvey.addLiveSource(source);
+      checkKnownSources(source.name(), ledger.knownSources());
+      checkAmendmentIds(source.name(), ledger.expiredNumber());
     } catch (DocfedException e) {
       if (LiveRecovery.hasLocalNode(cluster, source)) {
         throw e;

@@ -14,8 +14,11 @@ import io.docfed.commitlog.CommitPage;
 import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.raft.CommitArchiver;
 import io.docfed.commitlog.raft.CommitLogBackup;
 import io.docfed.model.Deadline;
+import io.docfed.model.DefinitionChangedException;
+import io.docfed.model.DefinitionRetries;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Peer;
@@ -33,50 +36,117 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Writes every amendable shard at one snapshot, and the commit log just after it. */
-record FullBackup(Path dataDirectory, boolean mappedFieldsOnly) {
+/**
+ * Writes every amendable shard at one snapshot, and the commit log just after it.
+ *
+ * @param predecessor the backup that the new one supersedes, and that the log must continue, or
+ *     null
+ */
+record FullBackup(
+    Path dataDirectory, boolean mappedFieldsOnly, @Nullable BackupDirectory predecessor) {
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int MAX_EXPORT_ATTEMPT_COUNT = 50;
+
+  /** The shards' snapshot, and a commit that is not before the end of the log's copy. */
+  private record Export(LogHead head, long maxLogNumber) {}
+
+  private static final class UnloggedRowsException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   /** Creates the backup's directory, once the cluster has passed the checks. */
   interface DirectoryClaim {
     BackupDirectory claimDirectory() throws IOException;
   }
 
+  FullBackup withPredecessor(BackupDirectory backup) {
+    return new FullBackup(dataDirectory, mappedFieldsOnly, backup);
+  }
+
   /** A failure deletes the files, if their storage is reachable. */
   BackupDirectory writeBackup(DirectoryClaim claim) throws IOException, InterruptedException {
+    return DefinitionRetries.runAttempts(() -> true, () -> runAttempt(claim));
+  }
+
+  private BackupDirectory runAttempt(DirectoryClaim claim)
+      throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.openActive(dataDirectory);
         CommitLog log =
             CommitLogs.connect(
                 cluster.getConfig().federation(),
                 cluster.getConfig().getTopology(),
                 cluster.getConnection().getTransport())) {
-      ClusterConfig config = cluster.getConfig();
-      ClusterConnection connection = cluster.getConnection();
-      List<Shard> shards =
-          config.federation().getShards().stream()
-              .filter(shard -> !shard.source().readOnly())
-              .toList();
-      Map<Shard, String> unmappedNamesByShard = checkUnmappedData(connection, shards);
-      BackupDirectory backup = claim.claimDirectory();
+      long version = cluster.getConnection().getTransport().getBinding().getVersion();
       try {
-        writeFiles(cluster, log, shards, unmappedNamesByShard, backup);
-        return backup;
-      } catch (IOException | RuntimeException e) {
-        try {
-          backup.deleteIfIncomplete();
-        } catch (IOException deletionFailure) {
-          e.addSuppressed(deletionFailure);
-        }
+        return writeUnderOneVersion(cluster, log, claim);
+      } catch (IOException | DocfedException | CommandException e) {
+        checkVersionIsActive(log, version, e);
         throw e;
       }
     }
   }
 
-  private static void writeFiles(
+  /** A split or a move stops the nodes that the attempt has been reading. */
+  private static void checkVersionIsActive(CommitLog log, long version, Exception failure) {
+    DefinitionChangedException change = null;
+    try {
+      long activeVersion = log.readHead(Deadline.after(LOG_TIMEOUT)).definitionVersion();
+      if (activeVersion != version) {
+        change = new DefinitionChangedException(version, activeVersion);
+      }
+    } catch (DefinitionChangedException e) {
+      change = e;
+    } catch (DocfedException e) {
+      failure.addSuppressed(e);
+    }
+    if (change != null) {
+      System.err.println(
+          "warning: the cluster definition has changed, so this attempt has failed: "
+              + failure.getMessage());
+      throw change;
+    }
+  }
+
+  private BackupDirectory writeUnderOneVersion(
+      LocalCluster cluster, CommitLog log, DirectoryClaim claim)
+      throws IOException, InterruptedException {
+    checkLogContinuesPredecessor(log, cluster.getConfig());
+    List<Shard> shards =
+        cluster.getConfig().federation().getShards().stream()
+            .filter(shard -> !shard.source().readOnly())
+            .toList();
+    Map<Shard, String> unmappedNamesByShard = checkUnmappedData(cluster.getConnection(), shards);
+    BackupDirectory backup = claim.claimDirectory();
+    try {
+      writeFiles(cluster, log, shards, unmappedNamesByShard, backup);
+      return backup;
+    } catch (IOException | RuntimeException e) {
+      try {
+        backup.deleteIfIncomplete();
+      } catch (IOException deletionFailure) {
+        e.addSuppressed(deletionFailure);
+      }
+      throw e;
+    }
+  }
+
+  /** After the loss of all disks, the cluster may have started empty. */
+  private void checkLogContinuesPredecessor(CommitLog log, ClusterConfig config)
+      throws IOException {
+    if (predecessor != null) {
+      CommitArchiver.checkLogContains(
+          log, predecessor.getSegments().readEnd(predecessor.readPosition(config.federation())));
+    }
+  }
+
+  private void writeFiles(
       LocalCluster cluster,
       CommitLog log,
       List<Shard> shards,
@@ -89,19 +159,22 @@ record FullBackup(Path dataDirectory, boolean mappedFieldsOnly) {
     AtomicLong byteCount = new AtomicLong();
     IntConsumer chunkListener =
         length -> progress.update((byteCount.addAndGet(length) >> 20) + " MiB read");
-    AtomicLong maxLogNumber = new AtomicLong();
-    LogHead head = log.readHead(Deadline.after(LOG_TIMEOUT));
-    List<ParallelTasks.Task<BackupDirectory>> tasks = new ArrayList<>();
-    tasks.add(_ -> maxLogNumber.set(backUpLog(connection, log, head, backup)));
-    for (Shard shard : shards) {
-      tasks.add(
-          _ -> backUpShard(connection, shard, head, backup.getShardFile(shard), chunkListener));
+    Export export = null;
+    for (int attemptCount = 1; export == null; attemptCount++) {
+      try {
+        export = exportData(connection, log, shards, backup, chunkListener);
+      } catch (UnloggedRowsException e) {
+        if (attemptCount == MAX_EXPORT_ATTEMPT_COUNT) {
+          throw new CommandException(
+              "an import that the log does not hold committed at the start of each of %d attempts; pause the imports while the backup starts"
+                  .formatted(attemptCount));
+        }
+      }
     }
-    // All exports start concurrently, because a node keeps the snapshot only for one that has
-    // started.
-    ParallelTasks.runAll(tasks, tasks.size(), task -> task.run(backup));
+    LogHead head = export.head();
     // Fails if another definition version became active during the export.
     log.readHead(Deadline.after(LOG_TIMEOUT));
+    checkLogContinuesPredecessor(log, config);
     backup.getFederationFile().writeString(config.federationText());
     PlacementFile.read(cluster.getDirectory().path()).write(backup.getPlacementFile());
     LastBackup record =
@@ -113,9 +186,14 @@ record FullBackup(Path dataDirectory, boolean mappedFieldsOnly) {
           "the backup took longer than the live sources' history_retention; raise that, and run it again");
     }
     backup.writeManifest(
-        head.position(), maxLogNumber.get(), config.federation(), unmappedNamesByShard);
+        head.position(), export.maxLogNumber(), config.federation(), unmappedNamesByShard);
     if (!config.federation().listLiveSources().isEmpty()) {
-      record.writeTo(log, Deadline.after(LOG_TIMEOUT));
+      // The backup is complete, so a later definition must not fail it.
+      try (CommitLog unboundLog =
+          CommitLogs.connectWithoutFederation(
+              config.getTopology(), connection.getTransport().getRoot())) {
+        record.writeTo(unboundLog, Deadline.after(LOG_TIMEOUT));
+      }
     }
     progress.finish(
         "%d shards at snapshot %d in %s".formatted(shards.size(), record.snapshot(), backup));
@@ -176,27 +254,70 @@ record FullBackup(Path dataDirectory, boolean mappedFieldsOnly) {
     return names;
   }
 
-  /**
-   * The log's copy ends after the snapshot, and replaying it must need no imported file. Returns a
-   * commit that is not before its end.
-   */
-  private static long backUpLog(
-      ClusterConnection connection, CommitLog log, LogHead head, BackupDirectory backup)
-      throws IOException {
+  /** The shards' exports wait for the log's checkpoint, so a refused one costs no transfer. */
+  private static Export exportData(
+      ClusterConnection connection,
+      CommitLog log,
+      List<Shard> shards,
+      BackupDirectory backup,
+      IntConsumer chunkListener)
+      throws IOException, InterruptedException {
     ClusterConfig config = connection.getConfig();
-    CommitLogBackup.write(
-        config.federation(), config.getTopology(), connection.getTransport(), backup.getLogFile());
+    LogHead head = log.readHead(Deadline.after(LOG_TIMEOUT));
+    AtomicLong maxLogNumber = new AtomicLong();
+    CompletableFuture<Boolean> isCheckpointUsable = new CompletableFuture<>();
+    List<ParallelTasks.Task<BackupDirectory>> tasks = new ArrayList<>();
+    tasks.add(
+        _ -> {
+          try {
+            CommitLogBackup.write(
+                config.federation(),
+                config.getTopology(),
+                connection.getTransport(),
+                backup.getLogFile(),
+                () -> {
+                  maxLogNumber.set(checkLaterCommits(log, head));
+                  isCheckpointUsable.complete(true);
+                });
+          } finally {
+            isCheckpointUsable.complete(false);
+          }
+        });
+    for (Shard shard : shards) {
+      tasks.add(
+          _ -> {
+            if (isCheckpointUsable.join()) {
+              backUpShard(connection, shard, head, backup.getShardFile(shard), chunkListener);
+            }
+          });
+    }
+    // All exports start concurrently, because a node keeps the snapshot only for one that has
+    // started.
+    ParallelTasks.runAll(tasks, tasks.size(), task -> task.run(backup));
+    return new Export(head, maxLogNumber.get());
+  }
+
+  /**
+   * The log's copy ends after the shards' snapshot, and replaying it must need no rows that only
+   * the replicas hold. Returns the last commit that was checked.
+   */
+  private static long checkLaterCommits(CommitLog log, LogHead head) {
     long endNumber = log.readHead(Deadline.after(LOG_TIMEOUT)).position().number();
     for (LogPosition position = head.position(); position.number() < endNumber; ) {
       CommitPage page = log.readCommits(null, position, Deadline.after(LOG_TIMEOUT));
-      if (page.commits().stream()
-          .anyMatch(
-              commit -> commit instanceof Commit.Import || commit instanceof Commit.Baseline)) {
-        throw new CommandException("an import committed during the backup; run the backup again");
+      if (page.commits().stream().anyMatch(FullBackup::hasUnloggedRows)) {
+        throw new UnloggedRowsException();
       }
       position = page.position();
     }
     return endNumber;
+  }
+
+  private static boolean hasUnloggedRows(Commit commit) {
+    return commit instanceof Commit.Baseline
+        || (commit instanceof Commit.Import imported
+            && imported.manifestsByShard().values().stream()
+                .anyMatch(manifest -> manifest.length == 0));
   }
 
   private static void backUpShard(

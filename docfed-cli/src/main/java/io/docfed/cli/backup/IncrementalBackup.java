@@ -3,18 +3,15 @@ package io.docfed.cli.backup;
 import com.google.common.io.Closer;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.LocalCluster;
-import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogDivergedException;
-import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.commitlog.raft.CommitArchiver;
+import io.docfed.definition.DefinitionLog;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Transport;
-import io.docfed.source.backup.ShardBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -25,7 +22,11 @@ final class IncrementalBackup implements AutoCloseable {
   private final Path dataDirectory;
   private final BackupDirectory backup;
   private Closer connection = Closer.create();
-  private @Nullable CommitArchiver archiver;
+  private @Nullable Archivers archivers;
+  private long comparedVersion;
+  private boolean hasLaterFederation;
+
+  private record Archivers(CommitArchiver commits, DefinitionArchiver definitions) {}
 
   IncrementalBackup(Path dataDirectory, BackupDirectory backup) {
     this.dataDirectory = dataDirectory;
@@ -34,12 +35,28 @@ final class IncrementalBackup implements AutoCloseable {
 
   /** Reports the first increment of each connection. */
   void addCommits() throws IOException {
-    if (archiver == null) {
-      archiver = connectArchiver();
-      System.out.printf("%s reaches snapshot %d%n", backup, archiver.archiveCommits().number());
-    } else {
-      var _ = archiver.archiveCommits();
+    boolean isFirst = archivers == null;
+    if (archivers == null) {
+      archivers = connectArchivers();
     }
+    DefinitionArchiver definitions = archivers.definitions();
+    // Read first, so that the increment holds it.
+    long version = definitions.readActiveVersion();
+    long lastNumber = archivers.commits().archiveCommits().number();
+    definitions.savePlacementIfChanged(version);
+    if (version != comparedVersion) {
+      hasLaterFederation =
+          !definitions.readFederationText(version).equals(backup.getFederationFile().readString());
+      comparedVersion = version;
+    }
+    if (isFirst) {
+      System.out.printf("%s reaches snapshot %d%n", backup, lastNumber);
+    }
+  }
+
+  /** Returns whether the increments end under another federation file than the backup's. */
+  boolean hasLaterFederation() {
+    return hasLaterFederation;
   }
 
   /** Only warns during an outage of the commit log or the storage. */
@@ -58,7 +75,7 @@ final class IncrementalBackup implements AutoCloseable {
     }
   }
 
-  private CommitArchiver connectArchiver() throws IOException {
+  private Archivers connectArchivers() throws IOException {
     ClusterDirectory.open(dataDirectory).tryRefreshPlacement();
     LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory);
     connection.register(cluster::close);
@@ -66,28 +83,23 @@ final class IncrementalBackup implements AutoCloseable {
     Transport transport = cluster.getConnection().getTransport();
     CommitLog log = CommitLogs.connectWithoutFederation(config.getTopology(), transport);
     connection.register(log::close);
-    return new CommitArchiver(
-        log, config.getTopology(), transport, backup.getSegments(), readPosition(config));
-  }
-
-  /** The manifests of earlier releases lack the position's checksum, which a shard's file has. */
-  private LogPosition readPosition(ClusterConfig config) throws IOException {
-    LogPosition position = backup.findPosition();
-    if (position != null) {
-      return position;
-    }
-    for (Shard shard : config.federation().getShards()) {
-      if (backup.getShardFile(shard).exists()) {
-        return ShardBackup.readPosition(backup.getShardFile(shard), shard);
-      }
-    }
-    throw new CommandException(backup + " holds no shard of this cluster");
+    DefinitionArchiver definitions =
+        new DefinitionArchiver(cluster.getDirectory(), new DefinitionLog(log), backup);
+    return new Archivers(
+        new CommitArchiver(
+            log,
+            definitions,
+            config.getTopology(),
+            transport,
+            backup.getSegments(),
+            backup.readPosition(config.federation())),
+        definitions);
   }
 
   @Override
   public void close() throws IOException {
     connection.close();
     connection = Closer.create();
-    archiver = null;
+    archivers = null;
   }
 }

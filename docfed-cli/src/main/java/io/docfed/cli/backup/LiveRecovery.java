@@ -109,7 +109,7 @@ final class LiveRecovery {
   private static void keepNewerAmendments(RemoteSources sources, Source source) {
     Deadline deadline = Deadline.after(CALL_TIMEOUT);
     OwnerCall.Reconcile decision =
-        new OwnerCall.Reconcile(OwnerCall.Reconcile.Action.NONE, List.of(), true);
+        new OwnerCall.Reconcile(OwnerCall.Reconcile.Action.NONE, List.of(), false, true);
     OwnerCall.Reconcile.Report report =
         deadline.await(sources.callOwnerDatabase(source, decision, deadline));
     if (!report.lostLines().isEmpty() || !report.newerLines().isEmpty()) {

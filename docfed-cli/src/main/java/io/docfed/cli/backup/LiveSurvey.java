@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.docfed.capture.amendment.AttemptResolver;
+import io.docfed.capture.amendment.RecordRetention;
 import io.docfed.capture.amendment.RecoveryRecords;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
@@ -39,6 +40,9 @@ final class LiveSurvey implements AutoCloseable {
    */
   record Options(boolean isDryRun, @Nullable Decision decision) {}
 
+  /** The sources that a database knows, and the last commit whose record it has deleted. */
+  record LedgerSummary(List<String> knownSources, long expiredNumber) {}
+
   private final Federation federation;
   private final Options options;
   private final LiveAgreementCheck check;
@@ -54,14 +58,16 @@ final class LiveSurvey implements AutoCloseable {
             log, Set.copyOf(Lists.transform(federation.listLiveSources(), Source::name)));
   }
 
-  /** Returns the sources that its database knows. Throws if that cannot be read. */
-  List<String> addLiveSource(Source source) {
+  /** Throws if the database cannot be read. */
+  LedgerSummary addLiveSource(Source source) {
     OwnerWriter writer = CaptureProvider.forSource(federation.getSchema(), source).openWriter();
     try {
       List<String> knownSources = RecoveryRecords.readKnownSources(writer);
       readRecords(source.name(), writer);
+      long expiredNumber = RecordRetention.readExpiredNumber(writer);
+      check.setExpiredNumber(source.name(), expiredNumber);
       writersBySource.put(source.name(), writer);
-      return knownSources;
+      return new LedgerSummary(knownSources, expiredNumber);
     } catch (RuntimeException e) {
       writer.close();
       throw e;

@@ -9,6 +9,7 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.PlacementFile;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.source.node.recovery.SurvivingLog;
@@ -121,7 +122,8 @@ public final class RecoverCommand implements Callable<Integer> {
                 .formatted(directory.getFederationFile()));
       }
       if (backup != null && !isDryRun) {
-        RestoreTargets.restorePlacement(directory, backup, "recover");
+        RestoreTargets.restorePlacement(
+            directory, PlacementFile.read(backup.getPlacementFile()), "recover");
       }
       return LocalCluster.open(directory.path());
     }

@@ -97,79 +97,97 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     try (BackupLocation location = new BackupLocation(storage.createSettings(backupLocation))) {
       BackupDirectory backup = location.openBackup(point);
-      if (printedName == null) {
-        restoreNodes(backup, point);
-      } else {
+      if (printedName != null) {
         try (InputStream content = backup.getFile(printedName).openInput()) {
           content.transferTo(System.out);
         }
+      } else if (restoresAllNodes) {
+        restoreCluster(backup, point);
+      } else {
+        restoreNamedNodes(backup);
       }
     }
     return 0;
   }
 
-  private void restoreNodes(BackupDirectory backup, RestorePoint point)
-      throws IOException, InterruptedException {
+  private void restoreNamedNodes(BackupDirectory backup) throws IOException, InterruptedException {
     String snapshot = backup.readSnapshot();
-    if (restoresAllNodes) {
-      RestoreTargets.restorePlacement(
-          ClusterDirectory.open(dataDirectory.getPath()), backup, "--all");
-    }
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
-      ClusterConfig config = cluster.getConfig();
-      ShardRestore.Context context =
-          new ShardRestore.Context(
-              config, backup, backup.loadFederation(config), options, restoresAllNodes);
-      if (restoresAllNodes) {
-        RestoreTargets.checkClusterIsStopped(cluster.getDirectory(), config, "--all");
-      }
-      List<NodeConfig> keptNodes = new ArrayList<>(listNamedNodes(cluster, excludedNames));
-      List<NodeConfig> nodes =
-          new ArrayList<>(
-              restoresAllNodes
-                  ? RestoreTargets.listLocalNodes(cluster)
-                  : listNamedNodes(cluster, nodeNames));
-      nodes.removeAll(keptNodes);
-      Path scratchDirectory = cluster.getDirectory().getRunDirectory().resolve("restored-log");
-      try (Closeable _ =
-          restoresAllNodes ? () -> DurableFiles.deleteDirectory(scratchDirectory) : null) {
-        RestorePoint.RestoredLog restoredLog =
-            restoresAllNodes ? point.createLog(backup, scratchDirectory) : null;
-        try (RestoreTargets targets = new RestoreTargets(cluster, nodes);
-            RunningLogCheck logCheck = restoresAllNodes ? null : RunningLogCheck.connect(cluster)) {
-          targets.claimLogDirectories();
-          Path logFile =
-              restoredLog != null
-                  ? restoredLog.file()
-                  : restoresAllNodes ? backup.fetchLogFile(scratchDirectory) : null;
-          List<ShardRestore> shards = selectShards(context, targets, keptNodes);
-          ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::checkTarget);
-          if (logFile != null) {
-            checkKeptNodes(cluster, backup, logFile, targets, keptNodes);
-          }
-          if (logCheck != null) {
-            logCheck.checkPositions(shards);
-          }
+      ShardRestore.Context context = createContext(cluster, backup);
+      try (RestoreTargets targets =
+              new RestoreTargets(cluster, listNamedNodes(cluster, nodeNames));
+          RunningLogCheck logCheck = RunningLogCheck.connect(cluster)) {
+        List<ShardRestore> shards = selectShards(context, targets, new ArrayList<>());
+        if (logCheck != null) {
+          logCheck.checkPositions(shards);
+        }
 
-          Progress progress = new Progress("restore");
-          int nodeCount = targets.fillNodes(logFile, shards, progress);
-          if (logCheck != null) {
-            logCheck.checkBaselines(shards);
-          }
-          progress.finish(
-              nodeCount
-                  + " nodes at snapshot "
-                  + (restoredLog == null ? snapshot : restoredLog.snapshot())
-                  + "; start them now");
-          if (restoresAllNodes) {
-            warnOfLiveAmendments(config);
-          }
+        Progress progress = new Progress("restore");
+        int nodeCount = targets.fillNodes(null, shards, progress);
+        if (logCheck != null) {
+          logCheck.checkBaselines(shards);
+        }
+        progress.finish(formatResult(nodeCount, snapshot));
+      }
+    }
+  }
+
+  private void restoreCluster(BackupDirectory backup, RestorePoint point)
+      throws IOException, InterruptedException {
+    ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
+    RestoreTargets.checkClusterIsStopped(directory, directory.loadConfig(), "--all");
+    Path scratchDirectory = directory.getRunDirectory().resolve("restored-log");
+    try (Closeable _ = () -> DurableFiles.deleteDirectory(scratchDirectory)) {
+      RestorePoint.RestoredLog log = point.createLog(backup, scratchDirectory);
+      RestoreTargets.restorePlacement(directory, log.placement(), "--all");
+      try (LocalCluster cluster = LocalCluster.open(directory.path())) {
+        RestoreTargets.checkClusterIsStopped(directory, cluster.getConfig(), "--all");
+        fillCluster(cluster, backup, log);
+        warnOfLiveAmendments(cluster.getConfig());
+        if (!log.federationFile().readString().equals(cluster.getConfig().federationText())) {
+          System.err.printf(
+              "The restored definition is that of %s, from which %s differs. `docfed cluster start` keeps the restored one.%n",
+              log.federationFile(), directory.getFederationFile());
         }
       }
     }
-    if (restoresAllNodes) {
-      System.err.println(ACCOUNT_NOTICE);
+    System.err.println(ACCOUNT_NOTICE);
+  }
+
+  private void fillCluster(
+      LocalCluster cluster, BackupDirectory backup, RestorePoint.RestoredLog log)
+      throws IOException, InterruptedException {
+    ShardRestore.Context context = createContext(cluster, backup);
+    List<NodeConfig> keptNodes = new ArrayList<>(listNamedNodes(cluster, excludedNames));
+    List<NodeConfig> nodes = new ArrayList<>(RestoreTargets.listLocalNodes(cluster));
+    for (NodeConfig node : nodes) {
+      // Such a node starts empty, and gets all its rows from the commit log.
+      if (node.getRole() == Topology.Role.SOURCE
+          && backup.precedesRange(RestoreTargets.getShard(cluster.getConfig(), node))) {
+        keptNodes.add(node);
+      }
     }
+    nodes.removeAll(keptNodes);
+    try (RestoreTargets targets = new RestoreTargets(cluster, nodes)) {
+      targets.claimLogDirectories();
+      Path logFile = log.file().fetchPath();
+      List<ShardRestore> shards = selectShards(context, targets, keptNodes);
+      checkKeptNodes(cluster, backup, logFile, targets, keptNodes);
+
+      Progress progress = new Progress("restore");
+      progress.finish(formatResult(targets.fillNodes(logFile, shards, progress), log.snapshot()));
+    }
+  }
+
+  private ShardRestore.Context createContext(LocalCluster cluster, BackupDirectory backup)
+      throws IOException {
+    ClusterConfig config = cluster.getConfig();
+    return new ShardRestore.Context(
+        config, backup, backup.loadFederation(config), options, restoresAllNodes);
+  }
+
+  private static String formatResult(int nodeCount, String snapshot) {
+    return nodeCount + " nodes at snapshot " + snapshot + "; start them now";
   }
 
   private static void warnOfLiveAmendments(ClusterConfig config) {
@@ -197,7 +215,10 @@ public final class RestoreCommand implements Callable<Integer> {
     return nodes;
   }
 
-  /** Adds to keptNodes those whose databases have rows that the backup may lack. */
+  /**
+   * Checks the files and the targets. Adds to keptNodes those whose databases have rows that the
+   * backup may lack.
+   */
   private List<ShardRestore> selectShards(
       ShardRestore.Context context, RestoreTargets targets, List<NodeConfig> keptNodes)
       throws IOException, InterruptedException {
@@ -218,6 +239,7 @@ public final class RestoreCommand implements Callable<Integer> {
         keptNodes.add(node);
       }
     }
+    ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::checkTarget);
     return shards;
   }
 

@@ -3,9 +3,13 @@ package io.docfed.cli.backup;
 import com.google.common.primitives.Longs;
 import io.docfed.capture.Checkpoint;
 import io.docfed.cli.io.CommandException;
+import io.docfed.cli.node.PlacementFile;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.raft.BackupArchive;
 import io.docfed.commitlog.raft.CommitSegments;
+import io.docfed.definition.placement.PlacementLog;
+import io.docfed.definition.placement.PlacementState;
+import io.docfed.storage.StoredObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -20,8 +24,18 @@ import org.jspecify.annotations.Nullable;
 record RestorePoint(@Nullable Long snapshot, @Nullable Instant time) {
   static final RestorePoint END = new RestorePoint(null, null);
 
-  /** A log's file, and its last commit. */
-  record RestoredLog(Path file, long snapshot) {}
+  /**
+   * The commit log at the point, and the files that describe its active definition.
+   *
+   * @param file the log's, which may still have to be fetched
+   */
+  record RestoredLog(
+      LogFile file, String snapshot, PlacementFile placement, StoredObject federationFile) {}
+
+  /** Provides a local copy of a log's file. */
+  interface LogFile {
+    Path fetchPath() throws IOException;
+  }
 
   /** Parses the value of {@code --until}, which is null without that option. */
   static RestorePoint parse(@Nullable String text) {
@@ -45,19 +59,18 @@ record RestorePoint(@Nullable Long snapshot, @Nullable Instant time) {
         && (time == null || !time.isBefore(backup.readTime()));
   }
 
-  /**
-   * Returns null if the backup's own log is the result. Otherwise writes one into scratchDirectory.
-   */
-  @Nullable RestoredLog createLog(BackupDirectory backup, Path scratchDirectory)
-      throws IOException {
+  /** Writes the log's file into scratchDirectory. */
+  RestoredLog createLog(BackupDirectory backup, Path scratchDirectory) throws IOException {
     CommitSegments segments = backup.getSegments();
     // Read first, because a running command may add files.
     CommitSegments.Coverage coverage = segments.readCoverage();
     if (equals(END) && coverage == null && segments.listFiles().isEmpty()) {
-      return null;
+      return describeBackedUpLog(
+          backup, () -> backup.fetchLogFile(scratchDirectory), backup.readSnapshot());
     }
     Path file = backup.fetchLogFile(scratchDirectory);
     try (BackupArchive log = new BackupArchive(file, scratchDirectory.resolve("archive"))) {
+      long firstVersion = log.getArchive().getState().getDefinitionVersion();
       long firstNumber = log.getArchive().getLastCommit(null);
       CommitRecord first = firstNumber == 0 ? null : log.getArchive().readRecord(firstNumber);
       if (first != null && !includesCommit(first)) {
@@ -88,9 +101,39 @@ record RestorePoint(@Nullable Long snapshot, @Nullable Instant time) {
                     lastNumber,
                     coveredTime == null ? "" : ", and is complete until " + coveredTime));
       }
+      RestoredLog restored = restoreDefinition(backup, log, firstVersion, file);
       log.writeBackup(file);
-      return new RestoredLog(file, lastNumber);
+      return restored;
     }
+  }
+
+  private static RestoredLog describeBackedUpLog(
+      BackupDirectory backup, LogFile file, String snapshot) throws IOException {
+    return new RestoredLog(
+        file, snapshot, PlacementFile.read(backup.getPlacementFile()), backup.getFederationFile());
+  }
+
+  /** Gives the log the controller's state of its active version, which no commit holds. */
+  private static RestoredLog restoreDefinition(
+      BackupDirectory backup, BackupArchive log, long firstVersion, Path file) throws IOException {
+    String snapshot = Long.toString(log.getArchive().getLastCommit(null));
+    SavedDefinition definition =
+        new SavedDefinition(backup, log.getArchive().getState().getDefinitionVersion());
+    SavedDefinition.Placement placement = definition.findPlacement();
+    if (placement == null) {
+      if (definition.version() != firstVersion) {
+        throw new CommandException(
+            "%s lacks the files of version %d of the definition, which its increments hold"
+                .formatted(backup, definition.version()));
+      }
+      return describeBackedUpLog(backup, () -> file, snapshot);
+    }
+    PlacementState state = placement.state();
+    if (state != null) {
+      log.editMetadata(
+          metadata -> PlacementLog.restoreState(metadata, state, placement.hostNames()));
+    }
+    return new RestoredLog(() -> file, snapshot, placement.file(), definition.getFederationFile());
   }
 
   private boolean includesCommit(CommitRecord record) {

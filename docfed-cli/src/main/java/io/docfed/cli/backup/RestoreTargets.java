@@ -91,12 +91,11 @@ final class RestoreTargets implements AutoCloseable {
   }
 
   /**
-   * The restored log has the shards and the replicas as they were at the backup, so those are to be
+   * The restored log has the shards and the replicas as they were at its end, so those are to be
    * filled.
    */
   static void restorePlacement(
-      ClusterDirectory directory, BackupDirectory backup, String commandName) throws IOException {
-    PlacementFile placement = PlacementFile.read(backup.getPlacementFile());
+      ClusterDirectory directory, PlacementFile placement, String commandName) throws IOException {
     if (!placement.equals(PlacementFile.read(directory.path()))) {
       checkClusterIsStopped(directory, directory.loadConfig(), commandName);
       placement.write(directory.path());

@@ -44,7 +44,8 @@ final class ApplyCommand implements Callable<Integer> {
     if (federationFile != null && earlierVersion != null) {
       throw new CommandException("pass --config or --to-version, not both");
     }
-    ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
+    ClusterDirectory directory =
+        ClusterDirectory.open(dataDirectory.getPath()).withAppliedFile(federationFile);
     directory.tryRefreshPlacement();
     if (PlacementFile.read(directory.path()).learners().stream()
         .anyMatch(node -> node.role() == Topology.Role.COMMIT_LOG)) {

@@ -35,8 +35,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stateDirectory the parent of the systemd unit's node directories, or null if the unit does
  *     not read {@code path}
+ * @param appliedFile the federation file that a command is applying, for which the operator may
+ *     have edited the cluster file already, or null
  */
-public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
+public record ClusterDirectory(
+    Path path, @Nullable Path stateDirectory, @Nullable Path appliedFile) {
   /** The host of the administrator's directory, which runs no node. */
   public static final String CLIENT_HOST = "client.invalid";
 
@@ -44,6 +47,7 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(5);
   private static final String FEDERATION_FILE = "federation.yaml";
   private static final String SECRET_FILE = "cluster.secret";
+  private static final String LOG_DIRECTORY = "logs";
   private static final String LINK_DIRECTORY = "node-links";
   private static final Path SYSTEMD_CONFIG_DIRECTORY = Path.of("/etc/docfed");
   private static final Path SYSTEMD_STATE_DIRECTORY = Path.of("/var/lib/docfed");
@@ -57,7 +61,12 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
         path,
         path.toAbsolutePath().normalize().equals(SYSTEMD_CONFIG_DIRECTORY)
             ? SYSTEMD_STATE_DIRECTORY
-            : null);
+            : null,
+        null);
+  }
+
+  ClusterDirectory withAppliedFile(@Nullable Path file) {
+    return new ClusterDirectory(path, stateDirectory, file);
   }
 
   /** Returns the directory of an existing cluster, after checking its format version. */
@@ -156,7 +165,18 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
           Files.exists(getWrittenFederationFile()) ? getWrittenFederationFile() : null);
     } catch (ConfigException _) {
       // The operator has edited both files.
+      return loadEditedConfig();
+    }
+  }
+
+  private ClusterConfig loadEditedConfig() throws IOException {
+    try {
       return loadConfig();
+    } catch (ConfigException e) {
+      if (appliedFile == null) {
+        throw e;
+      }
+      return ClusterConfig.load(getClusterFile(), appliedFile);
     }
   }
 
@@ -356,7 +376,7 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
   }
 
   public Path getClusterFile() {
-    return path.resolve("cluster.yaml");
+    return path.resolve(ClusterConfig.FILE_NAME);
   }
 
   public Path getFederationFile() {
@@ -462,7 +482,12 @@ public record ClusterDirectory(Path path, @Nullable Path stateDirectory) {
   }
 
   public Path getLogFile(String nodeName) {
-    return path.resolve("logs").resolve(nodeName + ".log");
+    return path.resolve(LOG_DIRECTORY).resolve(nodeName + ".log");
+  }
+
+  /** Returns whether a command has ever started a node here. */
+  public boolean hasNodeLogs() {
+    return Files.exists(path.resolve(LOG_DIRECTORY));
   }
 
   /** Returns the directory of files that can be recreated: pids and native libraries. */

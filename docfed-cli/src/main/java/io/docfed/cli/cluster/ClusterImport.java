@@ -8,7 +8,9 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.mediator.load.CsvOptions;
 import io.docfed.mediator.load.Importer;
+import io.docfed.mediator.load.RereadableInput;
 import io.docfed.model.Deadline;
+import io.docfed.model.DefinitionRetries;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.rpc.Topology;
@@ -18,12 +20,14 @@ import io.docfed.source.client.SourceNodeStatus;
 import io.docfed.storage.DurableFiles;
 import io.docfed.view.node.ViewImportClient;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +50,13 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
   public void importFiles(List<Path> files, CsvOptions options)
       throws IOException, InterruptedException {
     Path first = files.getFirst();
-    Action action;
+    String description = describeFiles(files);
     if (files.stream().allMatch(file -> file.toString().matches("(?i).*\\.(csv|tsv)(\\.gz)?"))) {
-      action = importer -> importer.importCsv(files, options);
+      runImport(
+          description,
+          null,
+          () -> files.stream().allMatch(Files::isRegularFile),
+          importer -> importer.importCsv(files, options));
     } else if (files.size() > 1) {
       throw new CommandException(
           "expected one JSON Lines file, or files that all end in .csv or .tsv, but got " + files);
@@ -57,11 +65,28 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
           "--time-zone applies only to CSV files; write the offsets in the JSON Lines file "
               + first);
     } else if (first.toString().equals("-")) {
-      action = importer -> importer.importJsonLines("standard input", System.in);
+      importPipe(description, "standard input", System.in);
+    } else if (Files.isRegularFile(first)) {
+      runImport(
+          description,
+          null,
+          () -> true,
+          importer -> importer.importJsonLines(first.toString(), Files.newInputStream(first)));
     } else {
-      action = importer -> importer.importJsonLines(first.toString(), Files.newInputStream(first));
+      importPipe(description, first.toString(), Files.newInputStream(first));
     }
-    runImport(describeFiles(files), null, action);
+  }
+
+  private void importPipe(String description, String fileName, InputStream pipe)
+      throws IOException, InterruptedException {
+    try (RereadableInput input =
+        new RereadableInput(pipe, cluster.getDirectory().getRunDirectory())) {
+      runImport(
+          description,
+          null,
+          input::canReread,
+          importer -> importer.importJsonLines(fileName, input.openStream()));
+    }
   }
 
   /**
@@ -74,6 +99,7 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
     runImport(
         dataSetText,
         dataSetText,
+        () -> true,
         importer ->
             importer.importGenerated(
                 CustomsDataSet.NAME, CustomsDataSet.createParameters(seed, dossierCount)));
@@ -102,11 +128,22 @@ public record ClusterImport(LocalCluster cluster, @Nullable StartMarker marker) 
     return "seed=" + seed + "\ndossiers=" + dossierCount + "\n";
   }
 
-  private void runImport(String inputDescription, @Nullable String dataSetText, Action action)
+  private void runImport(
+      String inputDescription,
+      @Nullable String dataSetText,
+      BooleanSupplier canRereadInput,
+      Action action)
       throws IOException, InterruptedException {
-    try (LocalCluster active = cluster.connectToActiveDefinition()) {
-      new ClusterImport(active, marker).runBoundImport(inputDescription, dataSetText, action);
-    }
+    var _ =
+        DefinitionRetries.runAttempts(
+            canRereadInput,
+            () -> {
+              try (LocalCluster active = cluster.connectToActiveDefinition()) {
+                new ClusterImport(active, marker)
+                    .runBoundImport(inputDescription, dataSetText, action);
+                return true;
+              }
+            });
   }
 
   private void runBoundImport(String inputDescription, @Nullable String dataSetText, Action action)

@@ -79,7 +79,10 @@ public final class LocalCluster implements AutoCloseable {
    * Opens the cluster to inspect or stop its nodes, also while its federation file is being edited.
    */
   public static LocalCluster openAsWritten(Path path) throws IOException {
-    ClusterDirectory directory = ClusterDirectory.open(path);
+    return openAsWritten(ClusterDirectory.open(path));
+  }
+
+  static LocalCluster openAsWritten(ClusterDirectory directory) throws IOException {
     return new LocalCluster(directory, directory.loadWrittenConfig(), List.of());
   }
 

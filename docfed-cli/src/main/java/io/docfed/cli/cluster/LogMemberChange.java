@@ -4,9 +4,16 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.cli.io.Progress;
+import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
+import io.docfed.cli.node.PlacementFile;
+import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.commitlog.client.LogMembers;
 import io.docfed.commitlog.protocol.Membership;
+import io.docfed.definition.placement.Move;
+import io.docfed.definition.placement.PlacementLog;
+import io.docfed.definition.placement.PlacementState;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -15,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -30,17 +38,52 @@ record LogMemberChange(ClusterDirectory directory) {
   /** Makes the cluster file's commit-log nodes the members. Returns false if they already are. */
   @CanIgnoreReturnValue
   boolean applyClusterFile(boolean isDryRun) throws IOException, InterruptedException {
-    try (LocalCluster cluster = LocalCluster.openAsWritten(directory.path())) {
-      return changeMembers(
-          cluster, cluster.getConfig().getNodes(Topology.Role.COMMIT_LOG), isDryRun);
+    try (LocalCluster cluster = LocalCluster.openAsWritten(directory)) {
+      boolean hasChanged = changeMembers(cluster, selectTarget(cluster), isDryRun);
+      if (hasChanged && !isDryRun) {
+        directory.tryRefreshPlacement();
+      }
+      return hasChanged;
     }
+  }
+
+  /**
+   * The configuration has every member that the controller has placed. A file that lists fewer
+   * members, by their own names or by their predecessors', removes the others.
+   */
+  private List<NodeConfig> selectTarget(LocalCluster cluster) throws IOException {
+    List<NodeConfig> configured = cluster.getConfig().getNodes(Topology.Role.COMMIT_LOG);
+    List<NodeConfig> listed =
+        ClusterConfig.readListedNodes(directory.getClusterFile()).stream()
+            .filter(node -> node.getRole() == Topology.Role.COMMIT_LOG)
+            .toList();
+    if (listed.size() >= configured.size()) {
+      return configured;
+    }
+    PlacementState placement;
+    try (CommitLog log =
+        CommitLogs.connectWithoutFederation(
+            cluster.getConfig().getTopology(), cluster.getConnection().getTransport())) {
+      placement = new PlacementLog(log).findState(Deadline.after(ATTEMPT_TIMEOUT));
+    }
+    List<Move> moves = placement == null ? List.of() : placement.logMoves();
+    Set<String> configuredNames = Set.copyOf(Lists.transform(configured, NodeConfig::getName));
+    List<String> keptNames =
+        listed.stream()
+            .map(node -> PlacementFile.findLogSuccessor(node.getName(), moves, configuredNames))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    return keptNames.size() == listed.size()
+        ? configured.stream().filter(node -> keptNames.contains(node.getName())).toList()
+        : configured;
   }
 
   /** Adds or removes members of a cluster on one machine. Those that are down are removed first. */
   void scaleTo(int memberCount) throws IOException, InterruptedException {
     List<NodeConfig> current;
     List<NodeConfig> target;
-    try (LocalCluster cluster = LocalCluster.openAsWritten(directory.path())) {
+    try (LocalCluster cluster = LocalCluster.openAsWritten(directory)) {
       current = cluster.getConfig().getNodes(Topology.Role.COMMIT_LOG);
       if (memberCount >= current.size()) {
         target =

@@ -56,6 +56,9 @@ public record ClusterConfig(
     Optional<ConfigNode> mediatorSettings,
     Path baseDirectory) {
 
+  /** The name of the file in a cluster's directory. */
+  public static final String FILE_NAME = "cluster.yaml";
+
   /** The PEM files of this machine. */
   public record TlsFiles(Path authority, Path certificate, Path privateKey) {}
 
@@ -134,8 +137,10 @@ public record ClusterConfig(
 
   private static ClusterConfig create(Path file, ConfigNode root, @Nullable ClusterFiles files) {
     List<NodeConfig> nodes = readNodes(file, root, null);
+    // Reading the log's members, which corrects the controller's part, needs no federation.
     long logCount =
-        nodes.stream().filter(node -> node.getRole() == Topology.Role.COMMIT_LOG).count();
+        (files == null ? readListedNodes(root, null) : nodes)
+            .stream().filter(node -> node.getRole() == Topology.Role.COMMIT_LOG).count();
     if (!MemberChange.MEMBER_COUNTS.contains((int) logCount)) {
       throw root.get("nodes").createError("expected 3 or 5 commit-log nodes, found " + logCount);
     }
@@ -358,6 +363,17 @@ public record ClusterConfig(
 
   private static List<NodeConfig> readNodes(
       Path file, ConfigNode root, @Nullable Federation federation) {
+    return PlacementFile.read(file.resolveSibling(""))
+        .applyTo(readListedNodes(root, federation), federation);
+  }
+
+  /** Returns the file's nodes without the controller's changes. */
+  public static List<NodeConfig> readListedNodes(Path file) throws IOException {
+    return readListedNodes(ConfigNode.load(file), null);
+  }
+
+  private static List<NodeConfig> readListedNodes(
+      ConfigNode root, @Nullable Federation federation) {
     ConfigNode section = root.get("nodes");
     List<NodeConfig> nodes = new ArrayList<>();
     Map<HostAndPort, String> namesByAddress = new HashMap<>();
@@ -374,7 +390,7 @@ public record ClusterConfig(
               }
               nodes.add(node);
             });
-    return PlacementFile.read(file.resolveSibling("")).applyTo(nodes, federation);
+    return nodes;
   }
 
   private static void checkShardsHaveNodes(

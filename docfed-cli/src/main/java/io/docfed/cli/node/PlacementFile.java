@@ -6,10 +6,12 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.docfed.commitlog.client.LogMembers;
-import io.docfed.commitlog.protocol.Membership;
+import io.docfed.commitlog.protocol.MemberChange;
+import io.docfed.commitlog.protocol.MemberList;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.DefinitionLog;
 import io.docfed.definition.StoredJson;
@@ -35,6 +37,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,16 +86,25 @@ public record PlacementFile(
       Path directory, List<ClusterDefinition> versions, List<Topology.Node> learners)
       throws IOException {
     PlacementFile previous = read(directory);
-    Set<Topology.Node> added = new LinkedHashSet<>(previous.added);
-    Set<Topology.Node> removed = new LinkedHashSet<>(previous.removed);
+    PlacementFile next = previous.applyVersions(versions, learners);
+    if (!next.equals(previous)) {
+      next.write(directory);
+    }
+  }
+
+  /** Returns the content that {@link #update} writes. */
+  public PlacementFile applyVersions(
+      List<ClusterDefinition> versions, List<Topology.Node> currentLearners) {
+    Set<Topology.Node> nextAdded = new LinkedHashSet<>(added);
+    Set<Topology.Node> nextRemoved = new LinkedHashSet<>(removed);
     // After the loss of the log, the first version has the ranges that this file gave it.
-    Set<String> reshardedNames = new HashSet<>(previous.rangesBySource.keySet());
+    Set<String> reshardedNames = new HashSet<>(rangesBySource.keySet());
     for (int i = 1; i < versions.size(); i++) {
       if (versions.get(i).wasMadeByController()) {
         Set<Topology.Node> before = new LinkedHashSet<>(versions.get(i - 1).nodes());
         Set<Topology.Node> after = new LinkedHashSet<>(versions.get(i).nodes());
-        added.addAll(Sets.difference(after, before));
-        removed.addAll(Sets.difference(before, after));
+        nextAdded.addAll(Sets.difference(after, before));
+        nextRemoved.addAll(Sets.difference(before, after));
         reshardedNames.addAll(
             Maps.difference(versions.get(i - 1).rangesBySource(), versions.get(i).rangesBySource())
                 .entriesDiffering()
@@ -100,18 +112,13 @@ public record PlacementFile(
       }
     }
     List<Topology.Node> active = versions.getLast().nodes();
-    added.removeIf(node -> node.role() != Topology.Role.COMMIT_LOG && !active.contains(node));
-    removed.removeAll(active);
-    PlacementFile next =
-        new PlacementFile(
-            List.copyOf(added),
-            List.copyOf(removed),
-            learners.stream().filter(node -> !active.contains(node)).toList(),
-            Map.copyOf(
-                Maps.filterKeys(versions.getLast().rangesBySource(), reshardedNames::contains)));
-    if (!next.equals(previous)) {
-      next.write(directory);
-    }
+    nextAdded.removeIf(node -> node.role() != Topology.Role.COMMIT_LOG && !active.contains(node));
+    nextRemoved.removeAll(active);
+    return new PlacementFile(
+        List.copyOf(nextAdded),
+        List.copyOf(nextRemoved),
+        currentLearners.stream().filter(node -> !active.contains(node)).toList(),
+        Map.copyOf(Maps.filterKeys(versions.getLast().rangesBySource(), reshardedNames::contains)));
   }
 
   /** Records which of the commit-log nodes that the controller has ever moved are members now. */
@@ -122,33 +129,96 @@ public record PlacementFile(
       Transport transport,
       Deadline deadline)
       throws IOException {
-    if (placement.logMoves().isEmpty()) {
+    if (!read(directory).dependsOnLogMembers(placement.logMoves())) {
       return;
     }
-    Membership membership;
+    LogMembers.State state;
     try (LogMembers members = LogMembers.connect(topology, transport)) {
-      membership = members.readMembers(deadline).membership();
+      state = members.readMembers(deadline);
     }
-    if (membership.isChanging()) {
+    List<Topology.Node> members =
+        new MemberList(state.membership(), state.nodes()).listSettledNodes();
+    if (members.isEmpty()) {
       return;
     }
     PlacementFile previous = read(directory);
-    Set<Topology.Node> added = new LinkedHashSet<>(previous.added);
-    Set<Topology.Node> removed = new LinkedHashSet<>(previous.removed);
-    for (Move move : placement.logMoves()) {
-      added.add(requireNonNull(move.learner()));
-      removed.add(requireNonNull(move.replaced()));
-    }
-    added.removeIf(
-        node ->
-            node.role() == Topology.Role.COMMIT_LOG && !membership.voters().contains(node.name()));
-    removed.removeIf(node -> membership.voters().contains(node.name()));
     PlacementFile next =
-        new PlacementFile(
-            List.copyOf(added), List.copyOf(removed), previous.learners, previous.rangesBySource);
+        previous.applyLogMembers(
+            ClusterConfig.readListedNodes(directory.resolve(ClusterConfig.FILE_NAME)),
+            placement.logMoves(),
+            members);
     if (!next.equals(previous)) {
       next.write(directory);
     }
+  }
+
+  /** A restore may have discarded the moves that the file still has. */
+  boolean dependsOnLogMembers(List<Move> logMoves) {
+    return !logMoves.isEmpty()
+        || Stream.concat(added.stream(), removed.stream())
+            .anyMatch(node -> node.role() == Topology.Role.COMMIT_LOG);
+  }
+
+  /**
+   * Any other difference between the listed nodes and the members may be an operator's edit, and
+   * stays. But if the moves do not fit the listed nodes, those predate a change of the members.
+   */
+  PlacementFile applyLogMembers(
+      List<NodeConfig> listed, List<Move> logMoves, List<Topology.Node> members) {
+    PlacementFile moved =
+        replaceLogNodes(
+            Lists.transform(logMoves, move -> requireNonNull(move.learner())),
+            Stream.concat(
+                    logMoves.stream().map(move -> requireNonNull(move.replaced())),
+                    new Topology(added).getNodes(Topology.Role.COMMIT_LOG).stream())
+                .toList(),
+            members);
+    List<Topology.Node> result =
+        new Topology(Lists.transform(moved.applyTo(listed, null), NodeConfig::node))
+            .getNodes(Topology.Role.COMMIT_LOG);
+    return MemberChange.MEMBER_COUNTS.contains(result.size())
+        ? moved
+        : moved.replaceLogNodes(
+            members.stream().filter(node -> !result.contains(node)).toList(), result, members);
+  }
+
+  /**
+   * Returns the member that the controller's moves have put in the place of a node, which may be
+   * that node, or null if there is none.
+   */
+  public static @Nullable String findLogSuccessor(
+      String name, List<Move> logMoves, Set<String> memberNames) {
+    return memberNames.contains(name)
+        ? name
+        : logMoves.stream()
+            .filter(move -> requireNonNull(move.replaced()).name().equals(name))
+            .map(
+                move ->
+                    findLogSuccessor(requireNonNull(move.learner()).name(), logMoves, memberNames))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Adds the candidates that are members, and removes those that are not. */
+  private PlacementFile replaceLogNodes(
+      List<Topology.Node> addedCandidates,
+      List<Topology.Node> removedCandidates,
+      List<Topology.Node> members) {
+    List<String> memberNames = Lists.transform(members, Topology.Node::name);
+    return new PlacementFile(
+        Stream.concat(added.stream(), addedCandidates.stream())
+            .distinct()
+            .filter(
+                node ->
+                    node.role() != Topology.Role.COMMIT_LOG || memberNames.contains(node.name()))
+            .toList(),
+        Stream.concat(removed.stream(), removedCandidates.stream())
+            .distinct()
+            .filter(node -> !memberNames.contains(node.name()))
+            .toList(),
+        learners,
+        rangesBySource);
   }
 
   /**

@@ -23,6 +23,7 @@ import io.docfed.view.build.BuildSettings;
 import io.docfed.view.node.ViewNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -69,8 +70,7 @@ public final class RunningNode implements AutoCloseable {
                 .formatted(path));
       }
       directory.endRestore();
-      return new RunningNode(
-          directory, startService(config, node, directory.getDataDirectory(), logDecorator));
+      return new RunningNode(directory, startService(config, node, path, logDecorator));
     } catch (IOException | RuntimeException e) {
       directory.close();
       throw e;
@@ -100,12 +100,26 @@ public final class RunningNode implements AutoCloseable {
   }
 
   private static Service startService(
-      ClusterConfig config, NodeConfig node, Path path, UnaryOperator<CommitLog> logDecorator)
+      ClusterConfig config,
+      NodeConfig node,
+      Path nodeDirectory,
+      UnaryOperator<CommitLog> logDecorator)
       throws IOException {
+    Path path = NodeDirectory.resolveDataDirectory(nodeDirectory);
+    // Other roles may lag, and must not overwrite the record that a member shares with commands.
+    MemberFile memberFile =
+        MemberFile.locate(
+            node.getRole() == Topology.Role.COMMIT_LOG && Files.isWritable(config.baseDirectory())
+                ? config.baseDirectory()
+                : nodeDirectory);
     Credentials credentials = config.readCredentials();
     DefinitionHost.Bootstrap bootstrap =
         new DefinitionHost.Bootstrap(
-            node.getName(), config.getLocalSettings(), credentials, SourceRecords::checkFits);
+            node.getName(),
+            config.getLocalSettings(),
+            credentials,
+            SourceRecords::checkFits,
+            memberFile);
     return switch (node.getRole()) {
       case AGENT -> throw new IllegalArgumentException("an agent runs no service");
       case COMMIT_LOG -> {
@@ -114,12 +128,7 @@ public final class RunningNode implements AutoCloseable {
                 path,
                 gate ->
                     CommitLogNode.start(
-                        config.getTopology(),
-                        node.getName(),
-                        credentials,
-                        path,
-                        gate,
-                        MemberFile.locate(config.baseDirectory())));
+                        config.getTopology(), node.getName(), credentials, path, gate, memberFile));
         yield new Service(log, log::isReady, log.getFailure());
       }
       case SOURCE -> {

@@ -11,6 +11,8 @@ import io.docfed.cli.plan.HostsFile;
 import io.docfed.definition.placement.ClusterState;
 import io.docfed.definition.placement.Host;
 import io.docfed.definition.placement.PlacementState;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.rpc.CertificateAuthority;
 import io.docfed.rpc.Topology;
@@ -91,7 +93,20 @@ public final class JoinCommand implements Callable<Integer> {
     try (PlacementSession session = new PlacementSession(clientPath)) {
       boolean isWritten = checkDirectory(directory, session.getDirectory());
       CertificateAuthority authority = isWritten ? null : session.findAuthority();
-      session.submit(requests -> requests.joinHost(host));
+      try {
+        session.submit(requests -> requests.joinHost(host));
+      } catch (DocfedException e) {
+        if (e.getCode() != ErrorCode.COMMIT_LOG_UNAVAILABLE && e.getCode() != ErrorCode.TIMEOUT) {
+          throw e;
+        }
+        // The log may need this machine's member to start, and a restore needs the directory.
+        if (!isWritten) {
+          writeDirectory(directory, session, authority);
+        }
+        throw new CommandException(
+            "%s. The directory %s is written, but the join is not recorded. If %s has joined before, restore its nodes or run `docfed cluster start` there; otherwise repeat this command once the log answers"
+                .formatted(e.getMessage(), directory.path(), hostName));
+      }
       if (!isWritten) {
         session.refreshPlacementFile();
         writeDirectory(directory, session, authority);

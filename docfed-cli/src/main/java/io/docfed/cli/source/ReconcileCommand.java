@@ -59,6 +59,11 @@ public final class ReconcileCommand implements Callable<Integer> {
   private List<Long> versions = new ArrayList<>();
 
   @Option(
+      names = "--all",
+      description = "Reapply or discard also the lost amendments that follow the listed ones.")
+  private boolean includesUnlisted;
+
+  @Option(
       names = "--keep-newer",
       description = "Accept the database's amendments that the log lacks, as its owner's changes.")
   private boolean keepsNewer;
@@ -68,8 +73,12 @@ public final class ReconcileCommand implements Callable<Integer> {
     if (reapplies && discards) {
       throw new CommandException("give either --reapply or --discard");
     }
-    if (!versions.isEmpty() && !reapplies && !discards) {
-      throw new CommandException("--only needs --reapply or --discard");
+    if (includesUnlisted && !versions.isEmpty()) {
+      throw new CommandException("give either --only or --all");
+    }
+    if ((includesUnlisted || !versions.isEmpty()) && !reapplies && !discards) {
+      throw new CommandException(
+          (includesUnlisted ? "--all" : "--only") + " needs --reapply or --discard");
     }
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
       ClusterConfig config = cluster.getConfig();
@@ -89,7 +98,9 @@ public final class ReconcileCommand implements Callable<Integer> {
         return printReport(
             deadline.await(
                 sources.callOwnerDatabase(
-                    source, new Reconcile(action, versions, keepsNewer), deadline)));
+                    source,
+                    new Reconcile(action, versions, includesUnlisted, keepsNewer),
+                    deadline)));
       }
     }
   }
@@ -126,6 +137,10 @@ public final class ReconcileCommand implements Callable<Integer> {
         "its database lacks these acknowledged amendments, whose changes are in the documents' histories",
         report.lostLines(),
         "Pass --reapply to write them over the database's values, or --discard to keep those values.");
+    if (report.isTruncated()) {
+      System.out.println(
+          "Newer amendments may follow, and are listed once these are decided. --all decides about them too, unseen.");
+    }
     printLines(
         "its database has its part of amendments that the commit log and the other sources lack",
         report.newerLines(),

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "release",
     description =
-        "Return the database of a live source, or of a managed PostgreSQL source, to its owner. Keeps its tables and rows.")
+        "Return the database of a live or managed source to its owner. Keeps its tables and rows.")
 public final class ReleaseCommand implements Callable<Integer> {
   @Option(
       names = "--config",
@@ -57,13 +57,13 @@ public final class ReleaseCommand implements Callable<Integer> {
 
   private static List<String> releaseManagedDatabases(Federation federation, Source source) {
     StoreProvider provider = StoreProvider.forSource(source);
-    if (source.readOnly() || !provider.detectsOpenStores()) {
+    if (source.readOnly()) {
       throw new CommandException(
-          "source %s is neither live nor a managed PostgreSQL source".formatted(source));
+          "source %s is read-only, so its database has nothing to release".formatted(source));
     }
     List<String> steps = new ArrayList<>();
     for (Shard shard : federation.getShards(source)) {
-      provider.releaseDatabase(federation.getSchema(), shard);
+      provider.releaseClosedDatabase(federation.getSchema(), shard);
       steps.add("the database of " + shard.getName() + " has no guards or side tables any more");
     }
     return steps;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.io.FileBackedOutputStream;
 import io.docfed.mediator.load.CsvDialect;
 import io.docfed.model.json.JsonNulls;
+import io.docfed.model.schema.DataType;
 import java.io.FilterWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Prints RFC 4180 CSV. Text is always quoted, NULL is an empty cell without quotes, and a
@@ -29,7 +29,7 @@ final class CsvPrinter implements RowPrinter {
   private final String delimiter;
   private final boolean protectsText;
   private final List<String> columns = new ArrayList<>();
-  private Set<String> jsonColumns = Set.of();
+  private Map<String, String> typesByColumn = Map.of();
 
   /**
    * For each JSON column that is null in the current row, the text up to the next such column. Only
@@ -48,8 +48,12 @@ final class CsvPrinter implements RowPrinter {
   }
 
   @Override
-  public void setJsonColumns(Set<String> names) {
-    jsonColumns = names;
+  public void setColumnTypes(Map<String, String> typesByColumn) {
+    this.typesByColumn = typesByColumn;
+  }
+
+  private boolean hasType(String columnName, DataType type) {
+    return type.toString().equals(typesByColumn.get(columnName));
   }
 
   @Override
@@ -129,9 +133,12 @@ final class CsvPrinter implements RowPrinter {
       }
       target.write(delimiter.repeat(distance));
       columnIndex += distance;
-      if (value == JsonToken.VALUE_STRING) {
+      // JSON has no number for NaN and the infinities, so they arrive as strings.
+      if (value == JsonToken.VALUE_STRING && !hasType(name, DataType.DOUBLE)) {
         writeText(
-            jsonColumns.contains(name) ? TextNode.valueOf(row.getText()).toString() : row.getText(),
+            hasType(name, DataType.JSON)
+                ? TextNode.valueOf(row.getText()).toString()
+                : row.getText(),
             target);
       } else if (value.isStructStart()) {
         target.write('"');
@@ -139,7 +146,7 @@ final class CsvPrinter implements RowPrinter {
         target.write('"');
       } else if (value != JsonToken.VALUE_NULL) {
         target.write(row.getText());
-      } else if (jsonColumns.contains(name)) {
+      } else if (hasType(name, DataType.JSON)) {
         flushIfDeferred(target);
         FileBackedOutputStream text = new FileBackedOutputStream(MAX_BUFFERED_BYTES);
         deferredTexts.put(name, text);

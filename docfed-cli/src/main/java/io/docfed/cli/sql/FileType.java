@@ -17,6 +17,10 @@ record FileType(OutputFormat format, boolean isGzipped) {
           "csv", List.of(OutputFormat.RAW_CSV, OutputFormat.CSV),
           "tsv", List.of(OutputFormat.TSV),
           "xlsx", List.of(OutputFormat.XLSX),
+          "parquet", List.of(OutputFormat.PARQUET),
+          "arrow", List.of(OutputFormat.ARROW, OutputFormat.ARROW_STREAM),
+          "feather", List.of(OutputFormat.ARROW),
+          "arrows", List.of(OutputFormat.ARROW_STREAM),
           "json", List.of(OutputFormat.JSON_ARRAY, OutputFormat.JSON),
           "jsonl", List.of(OutputFormat.JSON),
           "ndjson", List.of(OutputFormat.JSON));
@@ -33,7 +37,7 @@ record FileType(OutputFormat format, boolean isGzipped) {
     List<OutputFormat> formats = FORMATS_BY_EXTENSION.get(extension);
     if (formats == null && requested == null && !NEUTRAL_EXTENSIONS.contains(extension)) {
       throw new CommandException(
-          "cannot write a .%s file: end the name %s in .xlsx, .csv, .tsv, .json or .jsonl, optionally followed by .gz, or pass --format"
+          "cannot write a .%s file: end the name %s in .xlsx, .parquet, .arrow, .arrows, .csv, .tsv, .json or .jsonl, optionally followed by .gz, or pass --format"
               .formatted(extension, file));
     }
     if (formats != null && requested != null && !formats.contains(requested)) {

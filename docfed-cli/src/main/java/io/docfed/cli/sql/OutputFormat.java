@@ -18,8 +18,18 @@ enum OutputFormat {
   RAW_CSV,
   /** Like {@link #RAW_CSV}, with tabs. */
   TSV,
-  /** A workbook with typed cells, which the mediator writes. */
-  XLSX;
+  /** A workbook with typed cells. */
+  XLSX,
+  PARQUET,
+  /** Arrow's IPC file format. */
+  ARROW,
+  /** Arrow's IPC streaming format. */
+  ARROW_STREAM;
+
+  /** Returns whether the mediator writes the file, which then is not text. */
+  boolean isBinary() {
+    return this == XLSX || this == PARQUET || this == ARROW || this == ARROW_STREAM;
+  }
 
   static OutputFormat parse(String name) {
     for (OutputFormat format : values()) {
@@ -38,7 +48,8 @@ enum OutputFormat {
       case JSON_ARRAY -> new JsonArrayPrinter(output);
       case CSV, RAW_CSV -> new CsvPrinter(output, ",", this == CSV);
       case TSV -> new CsvPrinter(output, "\t", false);
-      case XLSX -> throw new IllegalStateException("a workbook is not printed as text");
+      case XLSX, PARQUET, ARROW, ARROW_STREAM ->
+          throw new IllegalStateException("the format " + this + " is not text");
     };
   }
 

@@ -20,7 +20,7 @@ final class QueryOptions {
       paramLabel = "FORMAT",
       converter = FormatConverter.class,
       description =
-          "table, json (JSON Lines), json-array, xlsx, raw-csv, tsv, or csv (with apostrophes for a"
+          "table, json (JSON Lines), json-array, xlsx, parquet, arrow, arrow-stream, raw-csv, tsv, or csv (with apostrophes for a"
               + " spreadsheet). Default: by the output file's extension, table on a terminal,"
               + " otherwise json.")
   @Nullable OutputFormat format;
@@ -29,7 +29,7 @@ final class QueryOptions {
       names = {"-o", "--output"},
       paramLabel = "FILE",
       description =
-          "Write the rows to FILE, which appears only once it is complete: .xlsx, .csv, .tsv, .json or .jsonl, optionally followed by .gz.")
+          "Write the rows to FILE, which appears only once it is complete: .xlsx, .parquet, .arrow, .arrows, .csv, .tsv, .json or .jsonl, optionally followed by .gz.")
   @Nullable Path output;
 
   @Option(
@@ -71,13 +71,13 @@ final class QueryOptions {
 
   /** Returns the format of the standard output. */
   OutputFormat getPrintedFormat(boolean isTerminal) {
-    if (format == OutputFormat.XLSX) {
-      throw new CommandException("the format xlsx needs an output file");
+    if (format != null && format.isBinary()) {
+      throw new CommandException("the format " + format + " needs an output file");
     }
     return Objects.requireNonNullElse(format, isTerminal ? OutputFormat.TABLE : OutputFormat.JSON);
   }
 
-  /** Returns the fields that a query and a spreadsheet have in common. */
+  /** Returns the fields that a query and an export have in common. */
   ObjectNode createRequest(String sql) {
     ObjectNode request =
         MediatorClient.createObject()

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import io.docfed.model.json.JsonNulls;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Prints rows as they arrive, in memory that is bounded whatever their number and size. */
@@ -11,8 +12,8 @@ interface RowPrinter {
   /** The keys that only some rows have, which are notes on a row and not columns. */
   Set<String> ANNOTATIONS = Set.of("_truncated", "_missing", JsonNulls.KEY);
 
-  /** Names the columns of the type JSON, before the first row. */
-  default void setJsonColumns(Set<String> names) {}
+  /** Gives the name of each column's type, before the first row. */
+  default void setColumnTypes(Map<String, String> typesByColumn) {}
 
   /** Consumes the object that the parser is at the start of. */
   void printRow(JsonParser row) throws IOException;

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
-import io.docfed.model.schema.DataType;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,8 +62,8 @@ final class StatementRunner {
     try (OutputFile outputFile = new OutputFile(file)) {
       try (OutputStream output = outputFile.openStream(type.isGzipped())) {
         summary =
-            type.format() == OutputFormat.XLSX
-                ? exportWorkbook(sql, output)
+            type.format().isBinary()
+                ? exportBinary(sql, type.format(), output)
                 : exportText(sql, type.format(), output);
       }
       outputFile.commit();
@@ -82,12 +81,17 @@ final class StatementRunner {
     return queryRows(sql, format, writer);
   }
 
-  private JsonNode exportWorkbook(String sql, OutputStream output)
+  private JsonNode exportBinary(String sql, OutputFormat format, OutputStream output)
       throws IOException, InterruptedException {
+    ObjectNode request = options.createRequest(sql);
     MediatorClient.StreamedResponse response =
-        sendRequest("/v1/spreadsheets", options.createRequest(sql), sql);
+        format == OutputFormat.XLSX
+            ? sendRequest("/v1/spreadsheets", request, sql)
+            : sendRequest("/v1/exports", request.put("format", format.toString()), sql);
     try (InputStream body = response.body()) {
       body.transferTo(output);
+    } catch (IOException e) {
+      throw new IOException("the file is incomplete: " + e.getMessage(), e);
     }
     return MAPPER.readTree(response.headers().firstValue("docfed-summary").orElseThrow());
   }
@@ -131,13 +135,15 @@ final class StatementRunner {
           summary.set(name, body.readValueAsTree());
           continue;
         }
-        printer.setJsonColumns(
+        printer.setColumnTypes(
             summary
                 .path("columns")
                 .valueStream()
-                .filter(column -> column.path("type").asText().equals(DataType.JSON.toString()))
-                .map(column -> column.path("name").asText())
-                .collect(Collectors.toSet()));
+                .collect(
+                    Collectors.toMap(
+                        column -> column.path("name").asText(),
+                        column -> column.path("type").asText(),
+                        (first, _) -> first)));
         while (body.nextToken() == JsonToken.START_OBJECT) {
           printer.printRow(body);
           if (++rowCount % ROWS_PER_OUTPUT_CHECK == 0) {

@@ -60,6 +60,6 @@ class SystemdDirectoryTest {
   }
 
   private ClusterDirectory createClusterDirectory() {
-    return new ClusterDirectory(root.resolve("config"), root.resolve("state"));
+    return new ClusterDirectory(root.resolve("config"), root.resolve("state"), null);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.placement.Move;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.ShardLineage;
 import io.docfed.model.catalog.ShardRange;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,53 @@ class PlacementFileTest {
         ClusterDirectory.formatPreamble("0".repeat(64)) + NODES,
         "federation.yaml",
         FEDERATION);
+  }
+
+  @Test
+  void moveOfAMemberThatTheFileLacksBringsItToThePresentMembers() throws IOException {
+    List<NodeConfig> listed = loadConfig().nodes();
+    List<Topology.Node> members =
+        Stream.of(1, 2, 3, 5, 10).map(PlacementFileTest::createLogNode).toList();
+    List<Move> moves =
+        List.of(new Move(createLogNode(10), createLogNode(4), Move.Reason.REPAIR, 0));
+    PlacementFile.read(directory).applyLogMembers(listed, moves, members).write(directory);
+    assertThat(loadConfig().getTopology().getNodes(Topology.Role.COMMIT_LOG))
+        .containsExactlyInAnyOrderElementsOf(members);
+
+    List<Topology.Node> fewer = Stream.of(1, 2, 5).map(PlacementFileTest::createLogNode).toList();
+    PlacementFile.read(directory).applyLogMembers(listed, moves, fewer).write(directory);
+    assertThat(loadConfig().getTopology().getNodes(Topology.Role.COMMIT_LOG))
+        .containsExactlyInAnyOrderElementsOf(fewer);
+    assertThat(PlacementFile.read(directory).removed()).contains(createLogNode(10));
+  }
+
+  @Test
+  void fileLosesTheMoveOfAMemberThatARestoreHasDiscarded() throws IOException {
+    List<Topology.Node> members = loadConfig().getTopology().getNodes(Topology.Role.COMMIT_LOG);
+    PlacementFile moved =
+        new PlacementFile(
+            List.of(createLogNode(10)), List.of(createLogNode(3)), List.of(), Map.of());
+    assertThat(moved.dependsOnLogMembers(List.of())).isTrue();
+    moved.applyLogMembers(loadConfig().nodes(), List.of(), members).write(directory);
+    assertThat(loadConfig().getTopology().getNodes(Topology.Role.COMMIT_LOG)).isEqualTo(members);
+  }
+
+  @Test
+  void successorOfALogNodeFollowsCompletedMovesOnly() {
+    List<Move> moves =
+        List.of(
+            new Move(createLogNode(10), createLogNode(1), Move.Reason.REPAIR, 0),
+            new Move(createLogNode(11), createLogNode(1), Move.Reason.REPAIR, 0),
+            new Move(createLogNode(12), createLogNode(11), Move.Reason.REPAIR, 0));
+    Set<String> memberNames = Set.of("log-2", "log-12");
+    assertThat(Stream.of("log-1", "log-2", "log-3"))
+        .map(name -> PlacementFile.findLogSuccessor(name, moves, memberNames))
+        .containsExactly("log-12", "log-2", null);
+  }
+
+  private static Topology.Node createLogNode(int number) {
+    return new Topology.Node(
+        "log-" + number, Topology.Role.COMMIT_LOG, null, 0, "127.0.0.1", number);
   }
 
   @Test

@@ -134,6 +134,18 @@ class ShellTest {
         .containsOnly((isMarked ? "\"'" : "\"") + text + "\"");
   }
 
+  @ParameterizedTest
+  @CsvSource({"-Infinity, '\"''-Infinity\"'", "Infinity, '\"Infinity\"'", "NaN, '\"NaN\"'"})
+  void csvWritesANonFiniteDoubleAsANumber(String value, String textCell) throws Exception {
+    response =
+        """
+        {"columns":[{"name":"x","type":"DOUBLE"},{"name":"t","type":"VARCHAR"}],
+         "rows":[{"x":"%1$s","t":"%1$s"}],"complete":true}"""
+            .formatted(value);
+
+    assertThat(run(OutputFormat.CSV).lines()).last().isEqualTo(value + "," + textCell);
+  }
+
   @Test
   void aHugeFirstRowIsExportedAfterItsHeader() throws Exception {
     String items = "[" + "{},".repeat(1_000_000) + "{}]";

@@ -30,6 +30,7 @@ import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.rpc.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -116,6 +117,11 @@ final class CommitLogClient implements CommitLog {
   @Override
   public LogHead getKnownHead() {
     return tracker.getCoveredHead();
+  }
+
+  @Override
+  public List<Topology.Node> listKnownMembers() {
+    return connection.listKnownMembers();
   }
 
   @Override

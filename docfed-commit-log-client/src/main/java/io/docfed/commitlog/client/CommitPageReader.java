@@ -59,7 +59,7 @@ record CommitPageReader(
     Shard shard = tracker.getShard(shardName);
     List<Commit.Amendment> amendments =
         commit.amendments().stream()
-            .filter(amendment -> shard.covers(amendment.documentId()))
+            .filter(amendment -> shard.inheritsId(amendment.documentId()))
             .toList();
     return switch (commit) {
       case Commit.Transaction _ ->
@@ -72,7 +72,7 @@ record CommitPageReader(
               commit.time(),
               capture.sourceName(),
               capture.idBounds(),
-              Iterables.filter(capture.changes(), part -> shard.covers(part.change().id())));
+              Iterables.filter(capture.changes(), part -> shard.inheritsId(part.change().id())));
       case Commit.Import _, Commit.Baseline _, Commit.Fence _, Commit.DefinitionChange _ -> commit;
     };
   }

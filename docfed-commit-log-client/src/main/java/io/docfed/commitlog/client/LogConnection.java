@@ -5,6 +5,8 @@ import io.docfed.commitlog.LogHead;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.commitlog.protocol.Query;
 import io.docfed.model.Deadline;
+import io.docfed.rpc.Topology;
+import java.util.List;
 
 /** The path from a client to the log's leader. Failures are those of {@link CommitLog}. */
 interface LogConnection extends AutoCloseable {
@@ -14,6 +16,11 @@ interface LogConnection extends AutoCloseable {
 
   /** Runs the query on a leader that has applied commit minimumNumber. */
   <R> R query(Query<R> query, long minimumNumber, Deadline deadline);
+
+  /** See {@link CommitLog#listKnownMembers}. */
+  default List<Topology.Node> listKnownMembers() {
+    return List.of();
+  }
 
   /** See {@link CommitLog#expectCommit}. */
   default void expectCommit(long number) {}

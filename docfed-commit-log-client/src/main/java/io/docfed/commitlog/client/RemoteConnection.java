@@ -18,8 +18,10 @@ import io.docfed.model.io.ByteReader;
 import io.docfed.rpc.ClientCall;
 import io.docfed.rpc.PeerUnavailableException;
 import io.docfed.rpc.ResponseListener;
+import io.docfed.rpc.Topology;
 import io.docfed.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -131,6 +133,11 @@ final class RemoteConnection implements LogConnection {
     MemberList members = peers.createList(reader.getMembership());
     return new LogMembers.State(
         requireNonNull(reader.getLeaderName()), members.membership(), members.nodes());
+  }
+
+  @Override
+  public List<Topology.Node> listKnownMembers() {
+    return peers.createList(reader.getMembership()).listSettledNodes();
   }
 
   @Override

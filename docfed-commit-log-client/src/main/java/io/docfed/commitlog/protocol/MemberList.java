@@ -12,6 +12,13 @@ import java.util.List;
  * @param nodes the members whose address the sender knows
  */
 public record MemberList(Membership membership, List<Topology.Node> nodes) {
+  /** Returns no nodes while the membership changes, or an address is unknown. */
+  public List<Topology.Node> listSettledNodes() {
+    return membership.isChanging() || nodes.size() != membership.voters().size()
+        ? List.of()
+        : nodes;
+  }
+
   public void write(ByteWriter output) {
     membership.write(output);
     Codecs.writeList(

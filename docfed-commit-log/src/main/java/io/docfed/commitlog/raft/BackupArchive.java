@@ -9,6 +9,8 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.ZipOutputStream;
 
@@ -40,6 +42,11 @@ public final class BackupArchive implements AutoCloseable {
 
   ArchiveReplay createReplay() {
     return stateMachine.createReplay();
+  }
+
+  /** Replaces the metadata by the map that the editor returns for it. */
+  public void editMetadata(UnaryOperator<Map<String, byte[]>> editor) {
+    CommitLogBackup.editMetadata(stateMachine, editor);
   }
 
   /** Writes the current content as a {@link CommitLogBackup} file. */

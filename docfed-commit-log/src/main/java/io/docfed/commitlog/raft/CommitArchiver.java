@@ -2,6 +2,7 @@ package io.docfed.commitlog.raft;
 
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.ArchiveItem;
@@ -27,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the commits that follow a backup from a running log into {@link CommitSegments}. */
 public final class CommitArchiver {
@@ -40,14 +42,31 @@ public final class CommitArchiver {
     private final transient LogPosition lastPosition;
 
     BackupEndedException(String reason, LogPosition lastPosition) {
-      super(
-          ErrorCode.INVALID_REQUEST,
-          "the backup cannot continue, because " + reason + "; take a new one");
+      super(ErrorCode.INVALID_REQUEST, "a new full backup is needed, because " + reason);
       this.lastPosition = lastPosition;
     }
   }
 
+  /** The log does not continue a backup, so nothing of it may be added to that or supersede it. */
+  public static final class OtherHistoryException extends DocfedException {
+    private static final long serialVersionUID = 1;
+
+    OtherHistoryException(LogPosition backupEnd) {
+      super(
+          ErrorCode.INVALID_REQUEST,
+          "the commit log lacks the backup's commit %d, so the backup is from another cluster, or from before a restore"
+              .formatted(backupEnd.number()));
+    }
+  }
+
+  /** Called for each version of the definition, before the file with its commit is complete. */
+  public interface DefinitionSaver {
+    /** Saves what a restore of the version needs, or returns why the backup cannot hold it. */
+    @Nullable String saveVersion(long version) throws IOException;
+  }
+
   private final CommitLog log;
+  private final DefinitionSaver definitions;
   private final Transport transport;
   private final CommitSegments segments;
 
@@ -59,12 +78,14 @@ public final class CommitArchiver {
   /** Continues after the existing files, or else after start, which is the backup's position. */
   public CommitArchiver(
       CommitLog log,
+      DefinitionSaver definitions,
       Topology topology,
       Transport transport,
       CommitSegments segments,
       LogPosition start)
       throws IOException {
     this.log = log;
+    this.definitions = definitions;
     this.transport = transport;
     this.segments = segments;
     members = new ArrayList<>(topology.getNodes(Topology.Role.COMMIT_LOG));
@@ -78,12 +99,7 @@ public final class CommitArchiver {
    */
   public LogPosition archiveCommits() throws IOException {
     Instant time = Instant.now();
-    if (!log.containsPosition(end, Deadline.after(LOG_TIMEOUT))) {
-      throw new DocfedException(
-          ErrorCode.INVALID_REQUEST,
-          "the commit log lacks the backup's commit %d, so the backup is from another cluster, or from before a restore"
-              .formatted(end.number()));
-    }
+    checkLogContains(log, end);
     LogPosition head = log.readHead(Deadline.after(LOG_TIMEOUT)).position();
     try {
       copyCommits(head);
@@ -93,6 +109,13 @@ public final class CommitArchiver {
     }
     segments.writeCoverage(new CommitSegments.Coverage(time, end.number()));
     return end;
+  }
+
+  /** Throws an OtherHistoryException unless the log has the last position of a backup. */
+  public static void checkLogContains(CommitLog log, LogPosition backupEnd) {
+    if (!log.containsPosition(backupEnd, Deadline.after(LOG_TIMEOUT))) {
+      throw new OtherHistoryException(backupEnd);
+    }
   }
 
   /** Concurrent commands write files that overlap, which a replay accepts. */
@@ -138,7 +161,10 @@ public final class CommitArchiver {
         new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(target, 1 << 16)))) {
       for (byte[] item; (item = CommitLogBackup.readItem(stream)) != null; ) {
         if (ArchiveItem.decode(item) instanceof ArchiveItem.Committed commit) {
-          String obstacle = commit.findReplayObstacle();
+          String obstacle =
+              commit.record().body() instanceof CommitRecord.DefinitionChange change
+                  ? definitions.saveVersion(change.version())
+                  : commit.findReplayObstacle();
           if (obstacle != null) {
             throw new BackupEndedException(
                 "commit " + commit.record().position().number() + " " + obstacle, position);

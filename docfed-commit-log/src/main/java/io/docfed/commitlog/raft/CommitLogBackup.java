@@ -61,9 +61,18 @@ public final class CommitLogBackup {
 
   private CommitLogBackup() {}
 
-  /** Writes and syncs a backup that holds every write acknowledged before the call. */
+  /**
+   * Writes and syncs a backup that holds every write acknowledged before the call.
+   *
+   * @param checkpointListener runs before the copy, once no later commit can be in the backup. It
+   *     runs again if another member must send it
+   */
   public static void write(
-      Federation federation, Topology topology, Transport transport, StoredObject file)
+      Federation federation,
+      Topology topology,
+      Transport transport,
+      StoredObject file,
+      Runnable checkpointListener)
       throws IOException {
     LogHead head;
     try (CommitLog log = CommitLogs.connectAsFollower(federation, topology, transport)) {
@@ -81,9 +90,11 @@ public final class CommitLogBackup {
                   Methods.BACKUP,
                   request.toByteArray(),
                   Deadline.createUnlimited())) {
+        byte[] firstItem = readItem(stream);
+        checkpointListener.run();
         file.writeContent(
             output -> {
-              for (byte[] item = readItem(stream); item != null; item = readItem(stream)) {
+              for (byte[] item = firstItem; item != null; item = readItem(stream)) {
                 output.write(item);
               }
             });
@@ -191,6 +202,8 @@ public final class CommitLogBackup {
       zip.setLevel(Deflater.NO_COMPRESSION);
       Path checkpoint = scratch.resolve("checkpoint");
       store.createCheckpoint(checkpoint);
+      // This empty item tells the caller that the content is fixed.
+      new CallOutput(call).write(new byte[0]);
       try {
         RocksDirectories.verifyCheckpoint(checkpoint);
       } catch (IOException e) {
@@ -230,8 +243,7 @@ public final class CommitLogBackup {
     }
   }
 
-  private static void editMetadata(
-      LogStateMachine machine, UnaryOperator<Map<String, byte[]>> editor) {
+  static void editMetadata(LogStateMachine machine, UnaryOperator<Map<String, byte[]>> editor) {
     Map<String, byte[]> stored = machine.getArchive().readMetadata();
     Map<String, byte[]> edited = editor.apply(stored);
     for (String key : new TreeSet<>(Sets.union(stored.keySet(), edited.keySet()))) {

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.client.MemberPeers;
+import io.docfed.commitlog.client.MemberRecord;
 import io.docfed.commitlog.protocol.LogNodeStatus;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.protocol.Query;
@@ -202,6 +203,9 @@ public final class CommitLogNode implements AutoCloseable {
               CommitLogBackup.sendArchive(
                   call, stateMachine.getArchive(), store, directory, this::stopOnFailure));
       DiskUsage.addRoute(routes, directory);
+      if (memberFile != null) {
+        memberFile.addRoute(routes);
+      }
       closers.push(transport.listen(topology.getNode(nodeName), routes)::close);
       SpaceReclaimer reclaimer =
           new SpaceReclaimer(node, store, stateMachine, disks, member, peers);
@@ -210,7 +214,14 @@ public final class CommitLogNode implements AutoCloseable {
       Thread recovery =
           Thread.startVirtualThread(
               () -> {
-                new Recovery(members, gate, member, recordedNodes, this::stopAsForeign).run();
+                new Recovery(
+                        members,
+                        gate,
+                        member,
+                        recordedNodes,
+                        () -> MemberRecord.fetchAll(topology.nodes(), transport),
+                        this::stopAsForeign)
+                    .run();
                 if (memberFile != null) {
                   memberFile.recordMembers(members);
                 }

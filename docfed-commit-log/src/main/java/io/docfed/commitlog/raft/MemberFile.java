@@ -2,6 +2,7 @@ package io.docfed.commitlog.raft;
 
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import io.docfed.commitlog.client.MemberRecord;
 import io.docfed.commitlog.protocol.MemberList;
 import io.docfed.rpc.Topology;
 import io.docfed.storage.DurableFiles;
@@ -17,20 +18,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last committed members that a node of this machine has seen, as lines of a name and an
- * address. It lies outside the nodes' directories, so it outlasts both an edit of the cluster file
- * and the loss of a member's disk. No vote or read depends on it. See journal/log-membership.md.
+ * A record of the members, as lines of a name and an address. A member's lies beside the cluster
+ * file if it can, and so outlasts both an edit of that file and the loss of the member's directory.
  */
-public record MemberFile(Path path) {
+public record MemberFile(Path path) implements MemberRecord {
   private static final Logger LOG = LoggerFactory.getLogger(MemberFile.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  /** Returns the file beside the cluster file in clusterDirectory. */
-  public static MemberFile locate(Path clusterDirectory) {
-    return new MemberFile(clusterDirectory.resolve("log-members"));
+  /** Returns the file in the directory of a cluster file, or of a node. */
+  public static MemberFile locate(Path directory) {
+    return new MemberFile(directory.resolve("log-members"));
   }
 
-  /** Returns no nodes if the file is absent. */
+  @Override
   public List<Topology.Node> readNodes() throws IOException {
     List<Topology.Node> nodes = new ArrayList<>();
     for (String line : Files.isReadable(path) ? Files.readAllLines(path) : List.<String>of()) {
@@ -61,7 +61,7 @@ public record MemberFile(Path path) {
     while (!Thread.currentThread().isInterrupted()) {
       MemberList members = directory.findCommittedMembers();
       if (members != null
-          && members.nodes().size() == members.membership().voters().size()
+          && !members.listSettledNodes().isEmpty()
           && !members.nodes().equals(written)) {
         written = members.nodes();
         writeNodes(written);
@@ -70,7 +70,8 @@ public record MemberFile(Path path) {
     }
   }
 
-  private void writeNodes(List<Topology.Node> nodes) {
+  @Override
+  public void writeNodes(List<Topology.Node> nodes) {
     try {
       if (!readNodes().equals(nodes)) {
         DurableFiles.writeString(

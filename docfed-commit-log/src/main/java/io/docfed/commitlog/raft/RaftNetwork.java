@@ -16,6 +16,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.util.Utils;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.docfed.commitlog.protocol.LogNodeStatus;
@@ -54,7 +55,7 @@ final class RaftNetwork {
   private final Function<String, Peer> peerProvider;
   private final Supplier<Membership> membershipSupplier;
   private final RecoveryGate gate;
-  private volatile @Nullable SentPreVote ownPreVote;
+  private final PreVoteArbiter preVotes = new PreVoteArbiter();
   private final DiskMonitor monitor;
   private final ElectionHold electionHold;
   private final LongPredicate snapshotVerifier;
@@ -88,12 +89,11 @@ final class RaftNetwork {
   }
 
   void send(String memberName, Message request, InvokeCallback callback, long timeoutMillis) {
-    if (request instanceof RequestVoteRequest vote && !permitsVote(vote)) {
+    if (request instanceof RequestVoteRequest vote
+        && (!permitsVote(vote)
+            || (vote.getPreVote() && !preVotes.trySend(vote, Utils.monotonicMs())))) {
       runCallback(callback, createVoteRefusal(), null);
       return;
-    }
-    if (request instanceof RequestVoteRequest vote && vote.getPreVote()) {
-      ownPreVote = new SentPreVote(vote, System.nanoTime());
     }
     if (request instanceof AppendEntriesRequest append) {
       electionHold.recordLeader(append.getTerm());
@@ -278,9 +278,7 @@ final class RaftNetwork {
             checkLeader(request.getTerm());
             yield node.handleTimeoutNowRequest(request, done);
           }
-          case RequestVoteRequest request
-              when !permitsVote(request) || isPrecededByOwnPreVote(request) ->
-              createVoteRefusal();
+          case RequestVoteRequest request when !permitsVote(request) -> createVoteRefusal();
           case RequestVoteRequest request -> {
             Message answer =
                 request.getPreVote()
@@ -311,17 +309,18 @@ final class RaftNetwork {
   private Message answerPreVote(NodeImpl node, RequestVoteRequest request) {
     RaftInternals.raiseTerm(node, request.getTerm() - 1);
     Set<String> names = membershipSupplier.get().listNames();
-    return node.handlePreVoteRequest(
-        names.contains(PeerId.parsePeer(request.getServerId()).getIp())
-            ? request
-            : request.toBuilder()
-                .setServerId(MemberOptions.createPeerId(names.iterator().next()).toString())
-                .build());
-  }
-
-  private boolean isPrecededByOwnPreVote(RequestVoteRequest request) {
-    SentPreVote own = ownPreVote;
-    return own != null && own.precedes(request, System.nanoTime());
+    Message answer =
+        node.handlePreVoteRequest(
+            names.contains(PeerId.parsePeer(request.getServerId()).getIp())
+                ? request
+                : request.toBuilder()
+                    .setServerId(MemberOptions.createPeerId(names.iterator().next()).toString())
+                    .build());
+    return answer instanceof RequestVoteResponse vote
+            && vote.getGranted()
+            && !preVotes.tryGrant(request, Utils.monotonicMs())
+        ? vote.toBuilder().setGranted(false).build()
+        : answer;
   }
 
   private void checkLeader(long term) {

@@ -1,5 +1,6 @@
 package io.docfed.commitlog.raft;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
@@ -24,6 +25,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +47,8 @@ final class Recovery implements Runnable {
   private final RecoveryGate gate;
   private final LogMember member;
 
-  /** The members in the {@link MemberFile}, or none. */
-  private final Set<String> recordedNames;
+  /** The recorded members by node name. The other nodes are asked once, and only for a new log. */
+  private final Supplier<Map<String, Set<String>>> recordedNamesByNode;
 
   private final Consumer<Set<String>> foreignListener;
 
@@ -59,12 +61,22 @@ final class Recovery implements Runnable {
       RecoveryGate gate,
       LogMember member,
       List<Topology.Node> recordedNodes,
+      Supplier<Map<String, Set<String>>> recordFetcher,
       Consumer<Set<String>> foreignListener) {
     this.directory = directory;
     protocol = new RecoveryProtocol(directory.getOwnName(), gate);
     this.gate = gate;
     this.member = member;
-    recordedNames = Set.copyOf(Lists.transform(recordedNodes, Topology.Node::name));
+    Set<String> ownRecord = Set.copyOf(Lists.transform(recordedNodes, Topology.Node::name));
+    recordedNamesByNode =
+        Suppliers.memoize(
+            () -> {
+              Map<String, Set<String>> records = new TreeMap<>(recordFetcher.get());
+              if (!ownRecord.isEmpty()) {
+                records.put(directory.getOwnName(), ownRecord);
+              }
+              return records;
+            });
     this.foreignListener = foreignListener;
   }
 
@@ -107,13 +119,14 @@ final class Recovery implements Runnable {
           .collect(Collectors.joining("; ", "it needs an answer from more members: ", ""));
     }
     Membership membership = RecoveryProtocol.selectMembership(own, states);
-    if (!recordedNames.isEmpty()
-        && !recordedNames.equals(membership.voters())
-        && !history.isNewlyRestored()
-        && RecoveryProtocol.isNewLog(own, states)) {
-      return ("it would begin a new log, but the cluster's has the members %s: start them, or, if all"
-              + " their data is lost, delete the file log-members and restart this node")
-          .formatted(new TreeSet<>(recordedNames));
+    if (!history.isNewlyRestored() && RecoveryProtocol.isNewLog(own, states)) {
+      for (Map.Entry<String, Set<String>> record : recordedNamesByNode.get().entrySet()) {
+        if (!record.getValue().equals(membership.voters())) {
+          return ("it would begin a new log, but %s has recorded the members %s: start them, or, if"
+                  + " all their data is lost, use `docfed recover` or `docfed restore --all`")
+              .formatted(record.getKey(), new TreeSet<>(record.getValue()));
+        }
+      }
     }
     voterCount = membership.voters().size();
     String problem = compareHistories(history, answers);

@@ -19,7 +19,10 @@ public sealed interface ArchiveItem {
     /** Returns why the commit cannot be replayed on a backup, or null. */
     public @Nullable String findReplayObstacle() {
       return switch (record.body()) {
-        case CommitRecord.DocumentChanges _, CommitRecord.BulkCapture _, CommitRecord.Fence _ ->
+        case CommitRecord.DocumentChanges _,
+            CommitRecord.BulkCapture _,
+            CommitRecord.Fence _,
+            CommitRecord.DefinitionChange _ ->
             null;
         case CommitRecord.Import _ when !liveSourceName.isEmpty() ->
             "is the first load of the live source " + liveSourceName;
@@ -27,7 +30,6 @@ public sealed interface ArchiveItem {
             imported.manifestsByShard().values().stream().anyMatch(manifest -> manifest.length == 0)
                 ? "is an import whose documents only the replicas hold"
                 : null;
-        case CommitRecord.DefinitionChange _ -> "has changed the cluster's definition";
         case CommitRecord.Baseline _, CommitRecord.UntypedImport _ ->
             "has accepted a database's own rows";
       };

@@ -129,6 +129,8 @@ final class Transition {
       putNumber(
           Table.AMENDMENTS.createKey(transaction.writes().getFirst().info().amendmentId()),
           appendChanges(transaction));
+    } else if (body instanceof CommitRecord.DefinitionChange change) {
+      var _ = appendDefinition(change, false);
     } else {
       String id = ((CommitRecord.BulkChange) body).id();
       putNumber(Table.IMPORTS.createKey(id), appendBulkChange(body));
@@ -294,13 +296,17 @@ final class Transition {
         || !precondition.isMet(state.lastBulkChange, state.lastCreate, state.lastCommitByShard)) {
       return new Decision.Conflict();
     }
+    return new Decision.Accepted(appendDefinition(change, precondition.keepsFederation()));
+  }
+
+  private long appendDefinition(CommitRecord.DefinitionChange change, boolean keepsFederation) {
     long number = appendBulkChange(change);
     state.definitionVersion = change.version();
-    if (!precondition.keepsFederation()) {
+    if (!keepsFederation) {
       createCaptureTransition().invalidateFreshness(number);
     }
     putNumber(Table.DEFINITIONS.createKey(change.version()), number);
-    return new Decision.Accepted(number);
+    return number;
   }
 
   private boolean hasAllChunks(List<DocumentWrite> documents) {

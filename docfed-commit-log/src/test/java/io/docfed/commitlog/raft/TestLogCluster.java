@@ -92,7 +92,7 @@ final class TestLogCluster implements AutoCloseable {
 
   void writeBackup(Path file) throws IOException {
     CommitLogBackup.write(
-        TestAmendments.FEDERATION, topology, transport, StoredObject.ofFile(file));
+        TestAmendments.FEDERATION, topology, transport, StoredObject.ofFile(file), () -> {});
   }
 
   Peer connectTo(int index) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.client.MemberRecord;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.ClusterFiles;
 import io.docfed.definition.DefinitionLog;
@@ -28,6 +29,7 @@ import io.docfed.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntPredicate;
@@ -71,7 +73,8 @@ public final class DefinitionHost implements AutoCloseable {
       String nodeName,
       LocalSettings settings,
       Credentials credentials,
-      DefinitionLog.MigrationCheck migrationCheck) {
+      DefinitionLog.MigrationCheck migrationCheck,
+      MemberRecord logMembers) {
     public Topology.Node getNode() {
       return settings.topology().getNode(nodeName);
     }
@@ -86,6 +89,7 @@ public final class DefinitionHost implements AutoCloseable {
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private @Nullable RpcServer server;
   private @Nullable Thread thread;
+  private List<Topology.Node> recordedLogMembers = List.of();
   private volatile @Nullable NodeDefinition active;
   private volatile @Nullable NodeDefinition preloaded;
   private volatile @Nullable DocfedException lastProblem;
@@ -103,6 +107,7 @@ public final class DefinitionHost implements AutoCloseable {
   /** Listens, and follows the definition. {@code ownRoutes} answer whatever the version is. */
   public void start(Path dataDirectory, Routes ownRoutes, Role role) throws IOException {
     DiskUsage.addRoute(ownRoutes, dataDirectory);
+    bootstrap.logMembers().addRoute(ownRoutes);
     server =
         transport.listen(
             bootstrap.getNode(),
@@ -185,7 +190,9 @@ public final class DefinitionHost implements AutoCloseable {
     while (!lifetime.isCancelled()) {
       boolean isCurrent = false;
       try {
-        isCurrent = role.switchTo(readActive());
+        NodeDefinition definition = readActive();
+        recordLogMembers();
+        isCurrent = role.switchTo(definition);
       } catch (DocfedException e) {
         DocfedException previous = lastProblem;
         lastProblem = e;
@@ -204,6 +211,14 @@ public final class DefinitionHost implements AutoCloseable {
       if (Uninterruptibles.tryAcquireUninterruptibly(wakeUps, interval)) {
         wakeUps.drainPermits();
       }
+    }
+  }
+
+  private void recordLogMembers() {
+    List<Topology.Node> members = definitions.getCommitLog().listKnownMembers();
+    if (!members.isEmpty() && !members.equals(recordedLogMembers)) {
+      recordedLogMembers = members;
+      bootstrap.logMembers().writeNodes(members);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.docfed.definition.placement;
 
+import io.docfed.rpc.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -11,6 +12,8 @@ import java.util.stream.Stream;
  * @param rolloutNumber the rollout that the agent itself has restarted for
  * @param featureLevel the highest that the agent's release supports
  * @param directoryNames the nodes that have files here, also those that it does not run
+ * @param strayNodes former nodes that have a process or files here, and are not listed as retired,
+ *     as on a machine that has returned with an old disk
  * @param deletedNames the deletable nodes that have neither a process nor files here
  * @param problems what it or its controller cannot do now
  */
@@ -22,6 +25,7 @@ public record AgentReport(
     long freeBytes,
     Map<String, LocalNode> nodesByName,
     List<String> directoryNames,
+    List<Topology.Node> strayNodes,
     List<String> deletedNames,
     List<String> problems) {
 
@@ -37,6 +41,7 @@ public record AgentReport(
         freeBytes,
         nodesByName,
         directoryNames,
+        strayNodes,
         deletedNames,
         Stream.concat(problems.stream(), controllerProblems.stream()).toList());
   }

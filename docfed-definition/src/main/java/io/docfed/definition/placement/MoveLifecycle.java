@@ -163,12 +163,17 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
   }
 
   void retire(Topology.@Nullable Node node) {
-    if (node != null) {
+    if (node != null
+        && next.retiredNodes.stream().noneMatch(retired -> retired.node().equals(node))) {
       next.retiredNodes.add(new PlacementState.RetiredNode(node, false));
     }
   }
 
   private void updateRetiredNodes() {
+    cluster.reportsByHost().values().stream()
+        .flatMap(report -> report.strayNodes().stream())
+        .filter(node -> !next.listLearners().contains(node))
+        .forEach(this::retire);
     next.retiredNodes.removeIf(this::canBeForgotten);
     next.retiredNodes.replaceAll(
         retired ->

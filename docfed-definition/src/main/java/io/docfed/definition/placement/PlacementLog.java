@@ -7,6 +7,8 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.definition.StoredJson;
 import io.docfed.model.Deadline;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,6 +49,29 @@ public record PlacementLog(CommitLog log) {
         },
         deadline);
     return isStored.get();
+  }
+
+  /**
+   * Returns a backup's metadata with a later state, which may also be later than the restored
+   * definition. So the result has no operation in progress, and keeps those of the definition's
+   * hosts that have been removed.
+   */
+  public static Map<String, byte[]> restoreState(
+      Map<String, byte[]> metadata, PlacementState later, Collection<String> usedHostNames) {
+    PlacementState.Builder restored = later.toBuilder();
+    restored.moves.clear();
+    restored.reshards.clear();
+    restored.retiredNodes.clear();
+    byte[] earlier = metadata.get(KEY);
+    if (earlier != null) {
+      StoredJson.decode(earlier, PlacementState.class).hosts().stream()
+          .filter(
+              host -> usedHostNames.contains(host.name()) && later.findHost(host.name()) == null)
+          .forEach(restored.hosts::add);
+    }
+    Map<String, byte[]> edited = new HashMap<>(metadata);
+    edited.put(KEY, StoredJson.encode(restored.build()));
+    return edited;
   }
 
   private Map<String, Optional<byte[]>> createEdit(PlacementState state) {

@@ -37,6 +37,7 @@ class PlacementControllerTest {
   private final Set<String> silentHosts = new HashSet<>();
   private final Set<String> restartedNames = new HashSet<>();
   private final Map<String, Integer> featureLevelsByNode = new HashMap<>();
+  private final List<Node> strayNodes = new ArrayList<>();
   private final List<String> directoryNames = new ArrayList<>();
   private final Map<String, SourceState> sources = Placements.createSources("shop", "bank");
   private final Map<String, Double> loadByNode = new HashMap<>();
@@ -73,7 +74,16 @@ class PlacementControllerTest {
                 reports.put(
                     host.name(),
                     new AgentReport(
-                        false, "", 1, 2, freeBytes, local, directoryNames, List.of(), List.of())));
+                        false,
+                        "",
+                        1,
+                        2,
+                        freeBytes,
+                        local,
+                        directoryNames,
+                        strayNodes,
+                        List.of(),
+                        List.of())));
     reports.keySet().removeAll(silentHosts);
     return new ClusterState(
         placement, version, List.copyOf(nodes), sources, loadByNode, health, Map.of(), reports);
@@ -134,6 +144,21 @@ class PlacementControllerTest {
         .startsWith("shop.r1 has commits that the commit log lacks");
     assertThat(placement.moves()).isEmpty();
     assertThat(placement.retiredNodes()).singleElement().matches(retired -> !retired.deletable());
+  }
+
+  @Test
+  void forgottenNodeIsRetiredAgainAndKeptUntilItsShardIsRedundant() {
+    Node forgotten = createNode("shop.r2", "c");
+    strayNodes.addAll(List.of(forgotten, nodes.getFirst()));
+    healthByNode.put("shop.r1", new NodeHealth(Condition.DOWN, "", 1, 0));
+    runRound();
+    assertThat(placement.retiredNodes())
+        .containsExactly(new PlacementState.RetiredNode(forgotten, false));
+
+    healthByNode.clear();
+    runRound();
+    assertThat(placement.retiredNodes())
+        .containsExactly(new PlacementState.RetiredNode(forgotten, true));
   }
 
   @Test

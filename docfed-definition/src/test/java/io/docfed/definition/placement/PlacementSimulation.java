@@ -242,6 +242,7 @@ final class PlacementSimulation {
                 Long.MAX_VALUE,
                 local,
                 List.of(),
+                List.of(),
                 deletedNamesByHost.getOrDefault(host.name(), List.of()),
                 List.of()));
       }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.commitlog.protocol.Command;
 import io.docfed.model.Deadline;
+import io.docfed.rpc.Topology;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An agent's client of the log outlives a restore that has lost no commit, only metadata. */
@@ -37,6 +39,34 @@ class RestoredPlacementTest {
     assertThat(
             placements.tryReplace(lost, lost.toBuilder().setControllerHost("a").build(), deadline))
         .isFalse();
+  }
+
+  @Test
+  void laterStateKeepsItsCountersAndOnlyTheRemovedHostsThatHaveNodes() {
+    PlacementState backedUp =
+        placements.readOrInitialize(
+            () ->
+                PlacementState.createInitial(
+                    Stream.of("kept", "used", "unused")
+                        .map(name -> Placements.createHost(name, "", Topology.Role.SOURCE))
+                        .toList(),
+                    PlacementState.RepairSettings.DEFAULT,
+                    1),
+            deadline);
+    PlacementState.Builder later = backedUp.toBuilder();
+    later.hosts.removeIf(host -> !host.name().equals("kept"));
+    later.nextNodeNumber = 50;
+    later.moves.add(
+        new Move(Placements.createNode("shop.r49", "kept"), null, Move.Reason.REPAIR, 7));
+
+    PlacementLog.restoreState(
+            log.getClient().readMetadata(deadline), later.build(), List.of("used"))
+        .forEach((key, value) -> log.getClient().putMetadata(key, value, deadline));
+
+    PlacementState restored = placements.findState(deadline);
+    assertThat(restored.hosts()).extracting(Host::name).containsExactly("kept", "used");
+    assertThat(restored.nextNodeNumber()).isEqualTo(50);
+    assertThat(restored.moves()).isEmpty();
   }
 
   @Test

@@ -277,7 +277,7 @@ public final class AmendmentCoordinator implements AmendmentService {
       guard.checkOperation(request.operation());
       if (needsCheck) {
         reader = context.createReader(request.id(), head.get().snapshot());
-        checkVisible(request, guard, reader);
+        context.checkVisible(request, guard, reader);
         checkFailingShards(request, guard, reader);
       }
       AmendmentOutcome forwarded =
@@ -315,15 +315,6 @@ public final class AmendmentCoordinator implements AmendmentService {
     SourceReader reader = new SourceReader(context, request.id(), knownSnapshot, List.of(request));
     reader.startReading();
     return reader;
-  }
-
-  /** Refuses a hidden document as a preview does, before its queue can affect the latency. */
-  private void checkVisible(AmendmentRequest request, PolicyGuard guard, SourceReader reader) {
-    if (guard.hasRowFilter()
-        && !(request.operation() instanceof AmendmentRequest.Create)
-        && !context.readDraft(reader, guard).isVisible(guard)) {
-      throw Refusals.createNotFound(schema, request.id());
-    }
   }
 
   private boolean hasFailingShard(AmendmentRequest request) {

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
@@ -81,7 +80,9 @@ final class BatchAttempt implements AutoCloseable {
       }
       draft = context.readDraft(reader);
     } catch (DocfedException e) {
-      waiting.forEach(amendment -> refuseUnlessExpired(amendment, e));
+      for (PendingAmendment amendment : waiting) {
+        refuseUnlessExpired(amendment, context.createRefusal(amendment, reader, e));
+      }
       return false;
     }
     List<PendingAmendment> selected = selectAmendments(waiting, draft);
@@ -135,12 +136,12 @@ final class BatchAttempt implements AutoCloseable {
     try {
       batch = createBatch(List.of(amendment), writer, draft.getHeader());
     } catch (DocfedException e) {
-      if (Objects.equals(predicted, reader.readHeader())) {
+      if (reader.confirmsPrediction(predicted)) {
         throw e;
       }
       return null;
     }
-    return Objects.equals(predicted, reader.readHeader()) ? new PreparedBatch(batch, draft) : null;
+    return reader.confirmsPrediction(predicted) ? new PreparedBatch(batch, draft) : null;
   }
 
   /**

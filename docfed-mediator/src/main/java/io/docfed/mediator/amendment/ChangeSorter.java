@@ -1,10 +1,10 @@
 package io.docfed.mediator.amendment;
 
 import com.google.common.collect.Iterators;
-import com.google.common.io.Closer;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.mediator.io.ExternalSorter;
 import io.docfed.mediator.io.RecordSpool;
+import io.docfed.mediator.io.SpooledRuns;
 import io.docfed.model.MemoryReservation;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
@@ -22,13 +22,12 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.apache.commons.io.function.Uncheck;
 
 /** Sorts the rows of one large commit by fragment and key, in runs in temporary files. */
 final class ChangeSorter implements Closeable {
   private static final int RUN_HEAP_BYTES = 12 << 20;
-  private static final int SPOOL_CHUNK_BYTES = 16 << 10;
+  private static final Path DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
   private static final int ROW_OVERHEAD_BYTES = 40;
   private static final Comparator<ShardRow> ROW_ORDER =
       Comparator.<ShardRow>comparingInt(row -> row.change().fragmentIndex())
@@ -41,16 +40,19 @@ final class ChangeSorter implements Closeable {
    * @param spoolOffset where {@link #largeRows} holds the whole change, of which only the key is
    *     here; or -1
    */
-  private record ShardRow(String shardName, RowChange change, long spoolOffset) {
+  private record ShardRow(String shardName, RowChange change, long spoolOffset)
+      implements SpooledRuns.Item {
     Object getKey() {
       return change.fragmentIndex() == Schema.HEADER_INDEX ? (Object) 0L : change.getKey();
     }
 
-    long estimateBytes() {
+    @Override
+    public long estimateHeapBytes() {
       return ROW_OVERHEAD_BYTES + change.estimateBytes();
     }
 
-    void write(ByteWriter output) {
+    @Override
+    public void write(ByteWriter output) {
       output.writeString(shardName);
       change.write(output);
       output.writeSignedVarLong(spoolOffset);
@@ -61,19 +63,18 @@ final class ChangeSorter implements Closeable {
     }
   }
 
-  /** The buffers of a run's writer and reader each hold a chunk, which ends with a whole row. */
+  /** The writer and the reader of {@link #largeRows} each buffer a whole row. */
   private static final long RUN_BUFFER_COUNT = 2;
 
   private final DocumentId id;
   private final LongConsumer heapListener;
   private final MemoryReservation diskSpace;
-  private final Closer spools = Closer.create();
+  private final SpooledRuns<ShardRow> runs =
+      new SpooledRuns<>(DIRECTORY, RUN_HEAP_BYTES, ShardRow::read);
 
   /** The rows above a chunk's size. A merge holds a row of every run, so these are in none. */
-  private final RecordSpool largeRows = createSpool();
+  private final RecordSpool largeRows = new RecordSpool(DIRECTORY, SpooledRuns.CHUNK_BYTES);
 
-  private long heapBytes;
-  private long runDiskBytes;
   private long maxLargeRowBytes;
 
   /**
@@ -88,15 +89,14 @@ final class ChangeSorter implements Closeable {
 
   /** Returns one part for each row. The iterator ends with this sorter. */
   Iterator<ShardChange> sortRows(Iterable<ShardChange> parts) throws IOException {
-    ExternalSorter<ShardRow> sorter =
-        new ExternalSorter<>(new RunStorage(), ROW_ORDER, Long.MAX_VALUE);
+    ExternalSorter<ShardRow> sorter = new ExternalSorter<>(runs, ROW_ORDER, Long.MAX_VALUE);
     try {
       for (ShardChange part : parts) {
         for (RowChange change : part.change().rows()) {
           sorter.add(createRow(part.shardName(), change));
         }
-        heapListener.accept(heapBytes + RUN_BUFFER_COUNT * maxLargeRowBytes);
-        diskSpace.setByteCount(runDiskBytes + largeRows.getByteCount());
+        heapListener.accept(runs.getHeapBytes() + RUN_BUFFER_COUNT * maxLargeRowBytes);
+        diskSpace.setByteCount(runs.getDiskBytes() + largeRows.getByteCount());
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -108,8 +108,8 @@ final class ChangeSorter implements Closeable {
 
   private ShardRow createRow(String shardName, RowChange change) throws IOException {
     ShardRow row = new ShardRow(shardName, change, -1);
-    long byteCount = row.estimateBytes();
-    if (byteCount <= SPOOL_CHUNK_BYTES) {
+    long byteCount = row.estimateHeapBytes();
+    if (byteCount <= SpooledRuns.CHUNK_BYTES) {
       return row;
     }
     maxLargeRowBytes = Math.max(maxLargeRowBytes, byteCount);
@@ -125,62 +125,11 @@ final class ChangeSorter implements Closeable {
         : Uncheck.get(() -> largeRows.readRecordAt(row.spoolOffset(), RowChange::read));
   }
 
-  private RecordSpool createSpool() {
-    return spools.register(
-        new RecordSpool(Path.of(System.getProperty("java.io.tmpdir")), SPOOL_CHUNK_BYTES));
-  }
-
-  private final class RunStorage implements ExternalSorter.Storage<ShardRow> {
-    @Override
-    public long getMaxMemoryBytes() {
-      return RUN_HEAP_BYTES;
-    }
-
-    @Override
-    public long measure(ShardRow row) {
-      return row.estimateBytes();
-    }
-
-    @Override
-    public void changeMemory(long byteCount) {
-      heapBytes += byteCount;
-    }
-
-    @Override
-    public ExternalSorter.Run<ShardRow> writeRun(Iterator<ShardRow> rows) {
-      RecordSpool spool = createSpool();
-      int writtenCount = 0;
-      for (; rows.hasNext(); writtenCount++) {
-        Uncheck.run(() -> spool.appendRecord(rows.next()::write));
-      }
-      int rowCount = writtenCount;
-      // No row of a run exceeds a chunk.
-      heapBytes += 2 * RUN_BUFFER_COUNT * SPOOL_CHUNK_BYTES;
-      runDiskBytes += spool.getByteCount();
-      return new ExternalSorter.Run<>() {
-        private boolean isDeleted;
-
-        @Override
-        public Iterator<ShardRow> read() {
-          RecordSpool.Reader reader = spool.openReader();
-          return IntStream.range(0, rowCount)
-              .mapToObj(_ -> Uncheck.get(() -> reader.readRecord(ShardRow::read)))
-              .iterator();
-        }
-
-        @Override
-        public void delete() {
-          runDiskBytes -= isDeleted ? 0 : spool.getByteCount();
-          isDeleted = true;
-          Uncheck.run(spool::close);
-        }
-      };
-    }
-  }
-
   @Override
   public void close() throws IOException {
     diskSpace.close();
-    spools.close();
+    try (runs) {
+      largeRows.close();
+    }
   }
 }

@@ -5,6 +5,7 @@ import io.docfed.mediator.admission.TemporaryDiskBudget;
 import io.docfed.mediator.live.DocumentLookup;
 import io.docfed.mediator.live.InvalidRowException;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
@@ -65,7 +66,8 @@ record CoordinatorContext(
         router,
         reader,
         header,
-        VersionFloor.find(log, log.getKnownPosition().number()));
+        Math.max(
+            reader.getLoggedVersion(), VersionFloor.find(log, log.getKnownPosition().number())));
   }
 
   /** An invalid row of a live source fails a hidden id only if it also fails an absent one. */
@@ -77,12 +79,41 @@ record CoordinatorContext(
       if (!guard.hasRowFilter() || lookup.isVisible(reader.getId(), guard.getPolicy())) {
         throw e;
       }
-      return createDraft(reader, null).withoutFilterValues(guard);
+      return createDraft(reader, null).markHiddenAndInvalid(guard);
     }
     if (guard.hasRowFilter() && !draft.isVisible(guard) && lookup.hasInvalidRows()) {
       var _ = lookup.isVisible(reader.getId(), guard.getPolicy());
     }
     return draft;
+  }
+
+  /** Refuses a hidden document as a preview does, before its queue can affect the latency. */
+  void checkVisible(AmendmentRequest request, PolicyGuard guard, SourceReader reader) {
+    if (guard.hasRowFilter()
+        && !(request.operation() instanceof AmendmentRequest.Create)
+        && !readDraft(reader, guard).isVisible(guard)) {
+      throw Refusals.createNotFound(federation.getSchema(), request.id());
+    }
+  }
+
+  /**
+   * Returns the refusal of an amendment whose header could not be read. Under a row filter, an
+   * invalid row refuses a create as any hidden document does.
+   */
+  DocfedException createRefusal(
+      PendingAmendment amendment, SourceReader reader, DocfedException readError) {
+    if (readError instanceof InvalidRowException
+        && amendment.guard.hasRowFilter()
+        && amendment.request.operation() instanceof AmendmentRequest.Create) {
+      try {
+        createDraft(reader, null)
+            .markHiddenAndInvalid(amendment.guard)
+            .apply(amendment.request, amendment.guard, (_, _) -> {});
+      } catch (DocfedException refusal) {
+        return refusal;
+      }
+    }
+    return readError;
   }
 
   /** A hidden id needs other sources than an absent one, so an outage must fail both alike. */

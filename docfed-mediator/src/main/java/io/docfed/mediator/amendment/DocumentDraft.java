@@ -42,6 +42,7 @@ final class DocumentDraft {
   private final Map<PolicyGuard, List<AmendmentRequest.Patch>> filterValuesByGuard =
       new HashMap<>();
   private @Nullable StoredHeader stored;
+  private boolean hasInvalidRow;
   private Map<Fragment, ListMultimap<Object, Row>> items = Map.of();
 
   /** The header is null if the document does not exist. */
@@ -67,7 +68,7 @@ final class DocumentDraft {
   void lockLiveRows(LiveAttempt attempt, List<PendingAmendment> amendments) {
     if (stored != null) {
       stored = attempt.lockRows(stored, amendments);
-      reader.useLockedRows(attempt);
+      reader.getItemReader().useLockedRows(attempt);
     }
   }
 
@@ -103,7 +104,7 @@ final class DocumentDraft {
   void readItems(List<AmendmentRequest> requests) {
     Row header = getHeader();
     if (header != null) {
-      items = reader.readItems(header, requests);
+      items = reader.getItemReader().readItems(header, requests);
     }
   }
 
@@ -166,9 +167,10 @@ final class DocumentDraft {
                         .anyMatch(values -> guard.permits(id, values.applyTo(header))));
   }
 
-  /** Makes a draft without a header invisible to the guard, without reading any source. */
+  /** Makes a draft without a header stand for a hidden document that has an invalid row. */
   @CanIgnoreReturnValue
-  DocumentDraft withoutFilterValues(PolicyGuard guard) {
+  DocumentDraft markHiddenAndInvalid(PolicyGuard guard) {
+    hasInvalidRow = true;
     filterValuesByGuard.put(guard, List.of());
     return this;
   }
@@ -231,7 +233,7 @@ final class DocumentDraft {
       // Only a create that would otherwise commit may reveal that its id is taken.
       computeChanges(request, guard, unmappedData, /* mayCollide= */ true, (_, _) -> {});
       // Rows without a header are hidden, and the new header would expose them.
-      if (reader.createOrphanRowCheck().hasAnyRows() || stored != null) {
+      if (hasInvalidRow || reader.createOrphanRowCheck().hasAnyRows() || stored != null) {
         throw Refusals.createAlreadyExists(schema, id);
       }
     }
@@ -272,7 +274,8 @@ final class DocumentDraft {
       ChangeRouter.Sink output) {
     checkPreconditions(request, guard);
     ComputedValues computed = reader.createComputedValues(request, output);
-    ChangeRouter.Sink sink = reader.createWriteRuleCheck(guard).guardSink(computed);
+    WriteRuleCheck ruleCheck = reader.createWriteRuleCheck(guard);
+    ChangeRouter.Sink sink = ruleCheck.guardSink(computed);
     StoredHeader previous = request.operation() instanceof AmendmentRequest.Create ? null : stored;
     Row before = previous == null ? null : previous.row();
     Row after =
@@ -283,6 +286,7 @@ final class DocumentDraft {
         };
     if (before != null && after != null) {
       guard.checkResult(id, readFilterValues(guard).applyTo(after));
+      ruleCheck.checkHeaderMove(before, after);
     }
     guard.checkRowSize(schema.getHeader(), before, after);
     Set<Source> joinedSources = checkOrphanRows(request, guard, before, after);
@@ -457,7 +461,7 @@ final class DocumentDraft {
                     headerChange, new RowChange(collection.index(), item, moved), sink);
               }
             };
-        reader.scanItems(source, collection, mover);
+        reader.getItemReader().scanItems(source, collection, mover);
       }
     }
   }

@@ -36,9 +36,12 @@ public final class EarlierFederations {
     while (version > CommitLog.INITIAL_DEFINITION_VERSION && commitNumber < getStart(version)) {
       version--;
     }
-    return version == activeVersion
-        ? null
-        : federationsByVersion.get(version, this::readFederation);
+    return version == activeVersion ? null : getVersion(version);
+  }
+
+  /** The version must have committed, but may be newer than the log's known head. */
+  public Federation getVersion(long version) {
+    return federationsByVersion.get(version, this::readFederation);
   }
 
   private long getStart(long version) {

@@ -1,5 +1,6 @@
 package io.docfed.mediator.amendment;
 
+import io.docfed.mediator.live.InvalidRowException;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
@@ -60,7 +61,11 @@ final class OrphanRowCheck {
 
   /** Returns whether a source that may hold rows without a header has any row of the id. */
   boolean hasAnyRows() {
-    return !readRows((_, _) -> true).isEmpty();
+    try {
+      return !readRows((_, _) -> true).isEmpty();
+    } catch (InvalidRowException _) {
+      return true;
+    }
   }
 
   /**

@@ -95,7 +95,8 @@ final class PageFetcher {
     boolean bulk = request.afterKey() != null && projection.maxRows() == MAX_PAGE_ROWS;
     SourceClient.CallOptions options =
         new SourceClient.CallOptions(snapshot, Deadline.after(CALL_TIMEOUT), bulk, 0)
-            .withIdConflicts(allowsSharedId);
+            .withIdConflicts(allowsSharedId)
+            .withStoredVersion();
     Shard shard = federation.getShard(request.source(), id);
     return client
         .send(shard, fetch, options)

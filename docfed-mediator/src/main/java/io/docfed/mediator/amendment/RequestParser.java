@@ -20,6 +20,7 @@ import io.docfed.model.expression.SqlValues;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentParser;
 import io.docfed.model.json.JsonInput;
+import io.docfed.model.json.JsonNulls;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
@@ -28,13 +29,14 @@ import io.docfed.model.value.Values;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -239,9 +241,15 @@ final class RequestParser {
   private AmendmentRequest.Patch readPatch(JsonParser parser, Fragment fragment, String path)
       throws IOException {
     DocumentParser.checkToken(parser, JsonToken.START_OBJECT, path);
-    List<Field> fields = new ArrayList<>();
+    Set<Field> fields = new TreeSet<>(Comparator.comparingInt(Field::index));
     @Nullable Object[] values = new Object[fragment.rowWidth()];
+    List<String> nullNames = List.of();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      if (name.equals(JsonNulls.KEY)) {
+        parser.nextToken();
+        nullNames = JsonNulls.readNames(parser);
+        continue;
+      }
       if (fragment.isHeader() && schema.findCollection(name) != null) {
         throw Refusals.createInvalid(
             "set cannot change collection " + name + ": use insert, upsert or delete");
@@ -254,7 +262,8 @@ final class RequestParser {
       values[field.index()] = documents.readValue(field, parser);
       fields.add(field);
     }
-    fields.sort(Comparator.comparingInt(Field::index));
+    documents.setJsonNulls(fragment, nullNames, values);
+    nullNames.forEach(name -> fields.add(documents.getDeclaredField(fragment, name)));
     return new AmendmentRequest.Patch(List.copyOf(fields), new Row(values));
   }
 

@@ -1,12 +1,9 @@
 package io.docfed.mediator.amendment;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.docfed.mediator.amendment.PageFetcher.Page;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
@@ -14,42 +11,32 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.ViewGroup;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
-import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.value.Row;
-import io.docfed.model.value.Values;
 import io.docfed.source.wire.IdConflict;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the rows that amendments need of one document, at one snapshot. Fetches that do not depend
- * on the header are sent with the header's. A failure is reported only when its rows are needed.
+ * Reads the header that amendments need of one document, at one snapshot, and creates the readers
+ * of its other data. Fetches of items that do not depend on the header are sent with the header's.
  */
 final class SourceReader {
-  /** Rows read for each key sought: a short scan costs less than another call. */
-  private static final int ROWS_PER_KEY = 16;
-
   private final CoordinatorContext context;
   private final Federation federation;
   private final ChangeRouter router;
@@ -58,9 +45,7 @@ final class SourceReader {
   private final DocumentId id;
   private final Snapshot snapshot;
   private final List<AmendmentRequest> expectedRequests;
-
-  private final Map<PageFetcher.Request, CompletableFuture<Page>> prefetchedPages =
-      new ConcurrentHashMap<>();
+  private final ItemReader items;
 
   private final Map<Source, IdConflict> conflictsBySource = new ConcurrentHashMap<>();
 
@@ -71,20 +56,8 @@ final class SourceReader {
   private final CompletableFuture<Optional<Row>> prediction = new CompletableFuture<>();
 
   private volatile boolean isReading;
-  private @Nullable LiveAttempt liveAttempt;
+  private volatile long loggedVersion;
   private Supplier<@Nullable StoredHeader> headerSupplier = this::fetchHeader;
-
-  /** The search for some items at one source, which continues after {@code afterKey}. */
-  private record ItemSearch(
-      Source source, Fragment collection, NavigableSet<Object> keys, @Nullable Object afterKey) {
-    ItemSearch(Source source, Fragment collection, NavigableSet<Object> keys) {
-      this(source, collection, keys, findKeyBelow(keys.first()));
-    }
-
-    PageFetcher.Request createRequest() {
-      return createItemRequest(source, collection, getPageSize(keys), afterKey);
-    }
-  }
 
   /** {@code expectedRequests} only decide what is prefetched. */
   SourceReader(
@@ -100,6 +73,11 @@ final class SourceReader {
     this.id = id;
     this.snapshot = snapshot;
     this.expectedRequests = expectedRequests;
+    items = new ItemReader(context, id, snapshot, expectedRequests);
+  }
+
+  ItemReader getItemReader() {
+    return items;
   }
 
   DocumentId getId() {
@@ -109,15 +87,6 @@ final class SourceReader {
   /** Returns whether the document is at {@code laterSnapshot} as this reader sees it. */
   boolean isValidAt(Snapshot laterSnapshot) {
     return laterSnapshot.isUnchangedSince(snapshot.number(), IdRange.closed(id, id));
-  }
-
-  /** Takes the items that the attempt has locked from it, instead of their mirrors. */
-  void useLockedRows(LiveAttempt attempt) {
-    liveAttempt = attempt;
-  }
-
-  private @Nullable Collection<Row> findLockedRows(Source source, Fragment collection) {
-    return liveAttempt == null ? null : liveAttempt.findLockedRows(source, collection);
   }
 
   /** Begins {@link #readHeader} on another thread. */
@@ -151,11 +120,30 @@ final class SourceReader {
     return header;
   }
 
+  /**
+   * After {@link #readHeader}, returns the document's last commit if that may not have changed the
+   * root, and otherwise 0. The header keeps the root's own version, which a before-image needs.
+   */
+  long getLoggedVersion() {
+    return loggedVersion;
+  }
+
+  /** Returns whether the result of {@link #awaitPredictedHeader} was right. */
+  boolean confirmsPrediction(@Nullable StoredHeader predicted) {
+    return predicted != null
+        && predicted.equals(readHeader())
+        && predicted.row().getLong(Schema.VERSION_FIELD) >= loggedVersion;
+  }
+
   private @Nullable StoredHeader fetchHeader() {
-    prefetchItems(source -> source.getHeaderSelection().isEmpty());
+    items.prefetchItems(source -> source.getHeaderSelection().isEmpty());
     List<Row> headers = findPartRows(federation.getRootGroup());
     if (headers.isEmpty()) {
       return null;
+    }
+    if (!federation.listLiveSources().isEmpty()) {
+      Deadline deadline = Deadline.after(PageFetcher.CALL_TIMEOUT);
+      loggedVersion = context.log().readVersions(IdList.of(id), snapshot.number(), deadline)[0];
     }
     Set<Source> sourcesWithoutRow = new HashSet<>();
     for (ViewGroup group : Iterables.skip(router.getHeaderGroups(), 1)) {
@@ -199,28 +187,9 @@ final class SourceReader {
     return rows;
   }
 
-  /** Sends the first fetch of the items that the expected requests edit or move. */
-  private void prefetchItems(Predicate<Source> isHolder) {
-    collectKeys(expectedRequests)
-        .forEach(
-            (collection, keys) ->
-                federation.getGroup(collection).sources().stream()
-                    .filter(isHolder)
-                    .forEach(
-                        source ->
-                            prefetchPage(
-                                new ItemSearch(source, collection, keys).createRequest())));
-    if (expectedRequests.stream().anyMatch(this::setsPartitioningField)) {
-      for (Fragment collection : federation.getSchema().getCollections()) {
-        federation.getGroup(collection).sources().stream()
-            .filter(source -> !source.getHeaderSelection().isEmpty() && isHolder.test(source))
-            .forEach(source -> prefetchPage(createScanRequest(source, collection, null)));
-      }
-    }
-  }
-
   UnmappedDataCheck createUnmappedDataCheck(AmendmentRequest request) {
-    return new UnmappedDataCheck(context, id, snapshot, request.info().bodyHash(), liveAttempt);
+    return new UnmappedDataCheck(
+        context, id, snapshot, request.info().bodyHash(), items.getLiveAttempt());
   }
 
   WriteRuleCheck createWriteRuleCheck(PolicyGuard guard) {
@@ -233,17 +202,6 @@ final class SourceReader {
 
   PreviewDryRun createPreviewDryRun(PolicyGuard guard, ChangeRouter.Sink output) {
     return new PreviewDryRun(context, id, snapshot, guard, output);
-  }
-
-  private boolean setsPartitioningField(AmendmentRequest request) {
-    return request.operation() instanceof AmendmentRequest.Update update
-        && update.header().fields().stream().anyMatch(federation.getPartitioningFields()::contains);
-  }
-
-  private void prefetchPage(PageFetcher.Request request) {
-    if (!request.source().hasPreparedWrites()) {
-      prefetchedPages.computeIfAbsent(request, _ -> fetcher.fetchPage(id, snapshot, request));
-    }
   }
 
   /**
@@ -335,7 +293,7 @@ final class SourceReader {
     if (group.sources().size() > 1 && !expectsAbsence) {
       Source cached = locator.findCachedHolder(id, group);
       if (cached != null) {
-        prefetchItems(cached::equals);
+        items.prefetchItems(cached::equals);
         row = queryPredictedHolder(group, cached);
       }
       if (row == null) {
@@ -343,7 +301,7 @@ final class SourceReader {
         Row hint = locator.findHintedRow(id, group, snapshot);
         Source hinted = hint == null ? null : HeaderLocator.findHolder(group, hint);
         if (hint != null && hinted != null && !hinted.equals(cached)) {
-          prefetchItems(hinted::equals);
+          items.prefetchItems(hinted::equals);
           if (hint.get(Schema.VERSION_FIELD) != null && router.getHeaderGroups().size() == 1) {
             prediction.complete(Optional.of(hint));
           }
@@ -387,132 +345,5 @@ final class SourceReader {
       calls.awaitAll();
     }
     return row.orElse(null);
-  }
-
-  private static Map<Fragment, NavigableSet<Object>> collectKeys(List<AmendmentRequest> requests) {
-    Map<Fragment, NavigableSet<Object>> keys = new HashMap<>();
-    for (AmendmentRequest request : requests) {
-      if (request.operation() instanceof AmendmentRequest.Update update) {
-        update
-            .edits()
-            .forEach(
-                (collection, edits) ->
-                    keys.computeIfAbsent(collection, _ -> new TreeSet<>(Values::compare))
-                        .addAll(edits.keySet()));
-      }
-    }
-    return keys;
-  }
-
-  /**
-   * Returns the items that the requests edit and that exist, from all sources in parallel. A key
-   * has several if owners gave it to several partitions.
-   */
-  Map<Fragment, ListMultimap<Object, Row>> readItems(Row header, List<AmendmentRequest> requests) {
-    Map<Fragment, ListMultimap<Object, Row>> found = new HashMap<>();
-    List<ItemSearch> searches = new ArrayList<>();
-    collectKeys(requests)
-        .forEach(
-            (collection, keys) -> {
-              found.put(collection, ArrayListMultimap.create());
-              for (Source source : router.listHolders(collection, header)) {
-                Collection<Row> lockedRows = findLockedRows(source, collection);
-                if (lockedRows == null) {
-                  searches.add(new ItemSearch(source, collection, keys));
-                } else {
-                  lockedRows.forEach(
-                      row -> requireNonNull(found.get(collection)).put(row.getKey(), row));
-                }
-              }
-            });
-    long[] itemBytesByRequest = new long[requests.size()];
-    while (!searches.isEmpty()) {
-      SourceCalls<Page> calls = new SourceCalls<>();
-      searches.forEach(search -> calls.add(search.source(), fetchPage(search.createRequest())));
-      List<ItemSearch> finished = List.copyOf(searches);
-      Iterator<Page> pages = calls.awaitAll().iterator();
-      searches.clear();
-      for (ItemSearch search : finished) {
-        Page page = pages.next();
-        List<Row> rows = page.decodeRows();
-        for (Row row : rows) {
-          if (search.keys().contains(row.getKey())) {
-            requireNonNull(found.get(search.collection())).put(row.getKey(), row);
-            for (int i = 0; i < itemBytesByRequest.length; i++) {
-              if (requests.get(i).editsItem(search.collection(), row.getKey())) {
-                itemBytesByRequest[i] += row.estimateBytes();
-                requests.get(i).storedItemMemory().setByteCount(itemBytesByRequest[i]);
-              }
-            }
-          }
-        }
-        Object lastKey = page.hasMore() ? rows.getLast().getKey() : null;
-        Object nextKey = lastKey == null ? null : search.keys().higher(lastKey);
-        if (nextKey != null) {
-          Object below = findKeyBelow(nextKey);
-          searches.add(
-              new ItemSearch(
-                  search.source(),
-                  search.collection(),
-                  search.keys().tailSet(nextKey, true),
-                  below != null && Values.compare(below, lastKey) > 0 ? below : lastKey));
-        }
-      }
-    }
-    return found;
-  }
-
-  /** Passes all items of a collection at one source to the consumer, a page at a time. */
-  void scanItems(Source source, Fragment collection, Consumer<Row> consumer) {
-    Collection<Row> lockedRows = findLockedRows(source, collection);
-    if (lockedRows != null) {
-      lockedRows.forEach(consumer);
-      return;
-    }
-    Object afterKey = null;
-    do {
-      SourceCalls<Page> call = new SourceCalls<>();
-      call.add(source, fetchPage(createScanRequest(source, collection, afterKey)));
-      Page page = call.awaitAll().getFirst();
-      List<Row> rows = page.decodeRows();
-      rows.forEach(consumer);
-      afterKey = page.hasMore() ? rows.getLast().getKey() : null;
-    } while (afterKey != null);
-  }
-
-  private static PageFetcher.Request createScanRequest(
-      Source source, Fragment collection, @Nullable Object afterKey) {
-    return createItemRequest(source, collection, PageFetcher.MAX_PAGE_ROWS, afterKey);
-  }
-
-  private static PageFetcher.Request createItemRequest(
-      Source source, Fragment collection, int maxRowCount, @Nullable Object afterKey) {
-    return new PageFetcher.Request(
-        source, new RowProjection(Atom.of(collection), collection.fields(), maxRowCount), afterKey);
-  }
-
-  /**
-   * Returns a key close below the given one, or null to start at the first item. Sources need not
-   * filter on keys, but all can continue a fetch after one, whatever the collection's size.
-   */
-  private static @Nullable Object findKeyBelow(Object key) {
-    if (key instanceof Long number) {
-      return number == Long.MIN_VALUE ? null : number - 1;
-    }
-    String text = (String) key;
-    return text.isEmpty() ? null : text.substring(0, text.offsetByCodePoints(text.length(), -1));
-  }
-
-  private static int getPageSize(NavigableSet<Object> keys) {
-    long size = Math.min((long) keys.size() * ROWS_PER_KEY, PageFetcher.MAX_PAGE_ROWS);
-    if (keys.first() instanceof Long first && keys.last() instanceof Long last) {
-      size = Long.compareUnsigned(last - first, size) < 0 ? last - first + 1 : size;
-    }
-    return (int) size;
-  }
-
-  private CompletableFuture<Page> fetchPage(PageFetcher.Request request) {
-    CompletableFuture<Page> prefetched = prefetchedPages.get(request);
-    return prefetched == null ? fetcher.fetchPage(id, snapshot, request) : prefetched;
   }
 }

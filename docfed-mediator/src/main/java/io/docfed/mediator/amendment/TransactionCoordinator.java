@@ -191,6 +191,7 @@ public final class TransactionCoordinator {
           return writer.runAttempt(requests, bodies, head.snapshot(), plan.epoch);
         }
         // One document takes the path of an amendment, which can also change live sources.
+        context.checkVisible(first, guard, context.createReader(first.id(), head.snapshot()));
         PendingAmendment.Result result =
             queues.run(new PendingAmendment(first, guard, head, plan.epoch, null));
         if (result instanceof PendingAmendment.Refused(DocfedException error)) {

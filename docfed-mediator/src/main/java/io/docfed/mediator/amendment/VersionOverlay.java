@@ -62,7 +62,7 @@ public final class VersionOverlay implements SourceClient {
     CompletableFuture<Response<R>> call = sources.send(shard, subquery, options);
 
     if (!Subquery.readsVersion(subquery)
-        || !(hasLiveSource || shard.source().readOnly())
+        || !((hasLiveSource && !options.keepsStoredVersion()) || shard.source().readOnly())
         || writableShards.stream()
             .allMatch(other -> options.snapshot().getLastCommit(other) == 0)) {
       return call;

@@ -4,17 +4,22 @@ import com.google.common.collect.Iterables;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses, for one amendment, a change that would run a database's rule which can read a hidden
@@ -22,11 +27,17 @@ import java.util.Objects;
  * the limit. The rules are read for each amendment, because their owner can add one at any time.
  */
 final class WriteRuleCheck {
+  /** The name under which a policy trusts what the columns of all databases can hold. */
+  private static final String COLUMN_TYPES = "column_types";
+
+  private record SourceChange(Source source, RowChange change) {}
+
   private final CoordinatorContext context;
   private final DocumentId id;
   private final Snapshot snapshot;
   private final PolicyGuard guard;
   private final Map<Source, List<WriteRule>> disclosingRulesBySource = new HashMap<>();
+  private @Nullable SourceChange previous;
 
   WriteRuleCheck(CoordinatorContext context, DocumentId id, Snapshot snapshot, PolicyGuard guard) {
     this.context = context;
@@ -40,9 +51,47 @@ final class WriteRuleCheck {
     return !guard.hasHiddenFields()
         ? sink
         : (source, change) -> {
+          checkItemMove(new SourceChange(source, change));
           checkChange(source, change);
           sink.accept(source, change);
         };
+  }
+
+  /** Does not depend on the document's items, whose existence may be hidden. */
+  void checkHeaderMove(Row before, Row after) {
+    if (guard.hasHiddenFields()) {
+      context.federation().getSources().stream()
+          .filter(source -> !ChangeRouter.holdsDocument(source, before))
+          .filter(source -> ChangeRouter.holdsDocument(source, after))
+          .forEach(source -> source.views().forEach(view -> checkTarget(source, view)));
+    }
+  }
+
+  /** The router passes an item's deletion and its insertion at another source consecutively. */
+  private void checkItemMove(SourceChange current) {
+    SourceChange other = previous;
+    previous = current;
+    int fragmentIndex = current.change().fragmentIndex();
+    if (other != null
+        && fragmentIndex != Schema.HEADER_INDEX
+        && fragmentIndex == other.change().fragmentIndex()
+        && current.change().getKey().equals(other.change().getKey())) {
+      Fragment collection = context.federation().getSchema().getFragment(fragmentIndex);
+      Stream.of(other, current)
+          .filter(half -> half.change().before() == null)
+          .forEach(half -> checkTarget(half.source(), half.source().getView(collection)));
+    }
+  }
+
+  /** Whether a column, a code list or a constant accepts a hidden value discloses that value. */
+  private void checkTarget(Source target, FragmentView view) {
+    WriteRule rule = WriteRule.createConstraint(COLUMN_TYPES, view.fields());
+    if (target.hasOwnerRows() && !target.readOnly() && guard.canDiscloseHiddenField(rule)) {
+      throw new DocfedException(
+          ErrorCode.FORBIDDEN,
+          "you cannot move data that is hidden from you into source %s, whose columns may refuse some values; if they hold all, an administrator can add %s to the trusted_rules of your policy"
+              .formatted(target, COLUMN_TYPES));
+    }
   }
 
   private void checkChange(Source source, RowChange change) {

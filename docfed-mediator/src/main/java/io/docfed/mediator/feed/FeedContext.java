@@ -1,8 +1,5 @@
 package io.docfed.mediator.feed;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.Lists;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
@@ -25,6 +22,7 @@ import io.docfed.planner.sql.DocumentAccess;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +38,19 @@ public record FeedContext(
     EarlierFederations earlierFederations) {
   /** Returns whether a version of the definition renames, adds or removes data without commits. */
   public boolean changesDocuments(Commit.DefinitionChange change) {
-    Federation before = requireNonNull(earlierFederations.findAt(change.getNumber() - 1));
-    Federation after =
-        requireNonNullElse(earlierFederations.findAt(change.getNumber()), federation);
-    return lacksSourceOf(after, before) || !describeSchema(after).equals(describeSchema(before));
+    Federation before = earlierFederations.getVersion(change.version() - 1);
+    Federation after = earlierFederations.getVersion(change.version());
+    return lacksSourceOf(after, before)
+        || !describeSchema(after).equals(describeSchema(before))
+        || !describeExternalSources(after).equals(describeExternalSources(before));
+  }
+
+  /** An added source, another mode or a wider view brings in rows that no commit lists. */
+  private static Set<List<Object>> describeExternalSources(Federation federation) {
+    return federation.getSources().stream()
+        .filter(Source::hasOwnerRows)
+        .map(source -> List.of(source.name(), source.readOnly(), source.isLive(), source.views()))
+        .collect(Collectors.toSet());
   }
 
   private static List<Object> describeSchema(Federation federation) {

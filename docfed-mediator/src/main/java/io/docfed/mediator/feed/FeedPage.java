@@ -8,6 +8,7 @@ import io.docfed.commitlog.Commit;
 import io.docfed.mediator.amendment.ChangeWriter;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.planner.sql.DocumentAccess;
@@ -159,24 +160,43 @@ final class FeedPage {
       json.writeBooleanField("resynchronize", needsResynchronization);
       json.writeArrayFieldStart("documents");
       for (Map.Entry<DocumentId, Entry> entry : entries.entrySet()) {
-        writeDocument(json, writer, entry.getKey(), entry.getValue());
+        writeDocument(json, writer, commit, entry.getKey(), entry.getValue());
       }
       json.writeEndArray();
       json.writeEndObject();
     }
   }
 
-  private void writeDocument(JsonGenerator json, ChangeWriter writer, DocumentId id, Entry entry)
+  private void writeDocument(
+      JsonGenerator json, ChangeWriter writer, Commit commit, DocumentId id, Entry entry)
       throws IOException {
     json.writeStartObject();
     json.writeFieldName("id");
     writer.writeValue(json, access.getSchema().identityType(), id.getStoredValue());
     switch (entry.visibility()) {
-      case CHANGES -> writer.writeAmendmentFields(json, requireNonNull(entry.amendment()));
+      case CHANGES -> {
+        writer.writeAmendmentFields(json, requireNonNull(entry.amendment()));
+        if (needsReload(entry.amendment().info().kind(), commit)) {
+          json.writeBooleanField("needs_reload", true);
+        }
+      }
       case RELOAD -> json.writeStringField("operation", "reload");
       case HIDE -> json.writeStringField("operation", "hide");
     }
     json.writeEndObject();
+  }
+
+  /**
+   * A new header joins the rows that its id already has. An owner's delete may follow the insert of
+   * the same header in another partition.
+   */
+  private boolean needsReload(AmendmentInfo.Kind kind, Commit commit) {
+    Federation federation = feed.federation();
+    return kind == AmendmentInfo.Kind.CREATE
+        ? federation.getSources().stream().anyMatch(federation::mayHoldOrphanRows)
+        : kind == AmendmentInfo.Kind.DROP
+            && commit instanceof Commit.Capture
+            && federation.getRootGroup().sources().size() > 1;
   }
 
   private static String getTypeName(Commit commit) {

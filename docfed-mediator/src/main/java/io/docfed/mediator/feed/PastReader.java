@@ -13,11 +13,13 @@ import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -72,7 +74,10 @@ public final class PastReader {
         Multimaps.index(amendments, Commit.Amendment::documentId);
     for (List<DocumentId> ids : Iterables.partition(amendmentsById.keySet(), BATCH_SIZE)) {
       Map<DocumentId, DocumentState> lastStates = readStates(ids, batch.endNumber());
-      Predicate<DocumentId> wasUnknown = findUnknownDocuments(batch.startNumber());
+      Predicate<DocumentId> wasUnknown =
+          listUnloadedSources(batch.startNumber()).isEmpty()
+              ? findUnknownDocuments(batch.startNumber())
+              : _ -> true;
       // The owner's delete holds only that source's rows, and a chunked amendment may hold
       // millions.
       Map<Long, Map<DocumentId, DocumentState>> earlierStates = new HashMap<>();
@@ -132,6 +137,9 @@ public final class PastReader {
     Map<DocumentId, DocumentState> states = new LinkedHashMap<>();
     try {
       fetchStates(ids, feed.log().resolveSnapshot(number, deadline), states);
+      for (Source source : listUnloadedSources(number)) {
+        states.replaceAll((_, state) -> excludeUnloaded(state, source));
+      }
     } catch (DocfedException e) {
       if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
         throw e;
@@ -152,6 +160,27 @@ public final class PastReader {
                     new DocfedException(ErrorCode.SOURCE_ERROR, "one of its rows was invalid"))
                 : state);
     return states;
+  }
+
+  /** Returns the sources of the fields whose mirrors lacked rows at the snapshot. */
+  private List<Source> listUnloadedSources(long number) {
+    return feed.live().findUnloadedSources(number, context.getDeadline()).stream()
+        .filter(
+            source ->
+                source.views().stream()
+                    .anyMatch(view -> !Collections.disjoint(view.fields(), fields)))
+        .toList();
+  }
+
+  private DocumentState excludeUnloaded(DocumentState state, Source source) {
+    boolean mayLackRows =
+        state instanceof PastDocument document
+            ? document.isSelectedBy(source)
+            : feed.federation().getRootGroup().sources().contains(source);
+    return mayLackRows
+        ? DocumentState.Unknown.createExpired(
+            "source " + source + " had not finished its first load")
+        : state;
   }
 
   private Predicate<DocumentId> findUnknownDocuments(long number) {

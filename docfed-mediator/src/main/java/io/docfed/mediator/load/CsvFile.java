@@ -267,7 +267,7 @@ final class CsvFile {
   }
 
   /** Passes each row to {@code sink}, with its value in the encoding of {@link Row#write}. */
-  void readRows(Consumer<IdSorter.Entry> sink) {
+  void readRows(Consumer<ImportEntries.Entry> sink) {
     Location location = headerLocation;
     try (InputStream raw = Files.newInputStream(file);
         BufferedReader reader = openReader(raw)) {
@@ -307,7 +307,7 @@ final class CsvFile {
         "the input is truncated or unreadable after this line: " + cause.getMessage());
   }
 
-  private IdSorter.Entry parseRow(List<@Nullable String> cells, long line) {
+  private ImportEntries.Entry parseRow(List<@Nullable String> cells, long line) {
     DocumentId id = null;
     @Nullable Object[] row = new Object[fragment.rowWidth()];
     for (int i = 0; i < cells.size(); i++) {
@@ -355,7 +355,7 @@ final class CsvFile {
     DocumentValidator.checkRequiredFields(fragment, new Row(row));
     ByteWriter encoded = new ByteWriter();
     new Row(row).write(encoded);
-    return new IdSorter.Entry(id, fragment.index(), line, encoded.toByteArray());
+    return new ImportEntries.Entry(id, fragment.index(), line, encoded.toByteArray());
   }
 
   private void checkColumns() {

@@ -37,15 +37,15 @@ final class CsvInput implements DocumentInput {
 
   private final Schema schema;
   private final DocumentValidator validator;
-  private final IdSorter sorter;
+  private final ImportEntries sorter;
   private final Map<Integer, String> fileNames = new HashMap<>();
-  private PeekingIterator<IdSorter.Entry> entries =
-      Iterators.peekingIterator(Collections.<IdSorter.Entry>emptyIterator());
+  private PeekingIterator<ImportEntries.Entry> entries =
+      Iterators.peekingIterator(Collections.<ImportEntries.Entry>emptyIterator());
 
-  CsvInput(Federation federation, Path temporaryDirectory) throws IOException {
+  CsvInput(Federation federation, Path temporaryDirectory) {
     schema = federation.getSchema();
     validator = new DocumentValidator(federation);
-    sorter = new IdSorter(schema, temporaryDirectory);
+    sorter = new ImportEntries(temporaryDirectory);
   }
 
   void readFiles(List<Path> files, CsvOptions options, Consumer<String> progress)
@@ -71,7 +71,7 @@ final class CsvInput implements DocumentInput {
     }
     AtomicLong rowCount = new AtomicLong();
     AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
-    Consumer<IdSorter.Entry> consumer =
+    Consumer<ImportEntries.Entry> consumer =
         entry -> {
           if (firstFailure.get() != null) {
             throw new CancellationException("another file of the import has failed");
@@ -82,7 +82,7 @@ final class CsvInput implements DocumentInput {
           }
         };
     // A parallel stream rethrows a failure while its other tasks still run. They would then write
-    // to the closed sorter, whose native handle would crash the process.
+    // to the closed sorter, which would leak its new files.
     csvFiles.parallelStream()
         .forEach(
             csv -> {
@@ -96,7 +96,7 @@ final class CsvInput implements DocumentInput {
     if (failure != null) {
       throw failure;
     }
-    entries = sorter.iterateEntries();
+    entries = sorter.sortEntries();
   }
 
   @Override
@@ -106,10 +106,10 @@ final class CsvInput implements DocumentInput {
 
   @Override
   public @Nullable Batch readBatch() {
-    List<List<IdSorter.Entry>> documents = new ArrayList<>();
+    List<List<ImportEntries.Entry>> documents = new ArrayList<>();
     int byteCount = 0;
     while (entries.hasNext() && byteCount < BATCH_BYTES) {
-      List<IdSorter.Entry> rows = new ArrayList<>();
+      List<ImportEntries.Entry> rows = new ArrayList<>();
       do {
         rows.add(entries.next());
         byteCount += rows.getLast().value().length;
@@ -143,8 +143,8 @@ final class CsvInput implements DocumentInput {
     sorter.close();
   }
 
-  private Document assembleDocument(List<IdSorter.Entry> rows) {
-    IdSorter.Entry first = rows.getFirst();
+  private Document assembleDocument(List<ImportEntries.Entry> rows) {
+    ImportEntries.Entry first = rows.getFirst();
     String identity = schema.identityName() + " " + first.id();
     if (first.fragmentIndex() != Schema.HEADER_INDEX) {
       throw locate(first).createError(getFileName() + " has no row with " + identity);
@@ -154,7 +154,7 @@ final class CsvInput implements DocumentInput {
         Stream.generate(() -> new TreeMap<Object, Row>(Values::compare))
             .limit(schema.fragmentIndexCount())
             .toList();
-    for (IdSorter.Entry entry : rows) {
+    for (ImportEntries.Entry entry : rows) {
       Fragment fragment = schema.getFragment(entry.fragmentIndex());
       Row row = Row.read(new ByteReader(entry.value()));
       try {
@@ -181,7 +181,7 @@ final class CsvInput implements DocumentInput {
         first.id(), rowsByKey.stream().map(items -> List.copyOf(items.values())).toList());
   }
 
-  private Location locate(IdSorter.Entry entry) {
+  private Location locate(ImportEntries.Entry entry) {
     return new Location(fileNames.getOrDefault(entry.fragmentIndex(), ""), entry.line());
   }
 }

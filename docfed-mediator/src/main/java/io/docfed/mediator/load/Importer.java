@@ -1,7 +1,10 @@
 package io.docfed.mediator.load;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.CommitLog;
@@ -50,7 +53,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Imports documents into a running cluster, all or nothing. Documents are staged invisibly at their
- * shards and made durable there, and one entry in the commit log then makes them all visible.
+ * shards and made durable there, and one entry in the commit log then makes them all visible. An
+ * import that fails with a DefinitionChangedException has had no effect.
  */
 public final class Importer {
   private static final int ID_BATCH_SIZE = 1 << 16;
@@ -151,9 +155,12 @@ public final class Importer {
     List<Shard> shards =
         federation.getShards().stream().filter(shard -> shard.source().isManaged()).toList();
     long number;
-    try (StagedImport staged = beginImport(importId, ViewImport.NONE)) {
+    StagedImport staged = beginImport(importId, ViewImport.NONE);
+    try (staged) {
       generateShards(staged, shards, generatorName, parameters);
       number = staged.commit(checkedSnapshot, range, range::contains);
+    } catch (DocfedException e) {
+      throw staged.explainFailure(e);
     }
     try {
       ResumableImports.removeId(log, importId);
@@ -207,7 +214,7 @@ public final class Importer {
               finishedCount.incrementAndGet();
               return;
             } catch (DocfedException e) {
-              if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE
+              if (staged.explainFailure(e).getCode() != ErrorCode.SOURCE_UNREACHABLE
                   || attempt == MAX_GENERATION_ATTEMPTS) {
                 throw e;
               }
@@ -228,34 +235,34 @@ public final class Importer {
     String importId = ImportedIds.createImportId();
     StagedImport staged = beginImport(importId, views.beginImport(importId, deadline));
     try (staged;
-        IdSorter ids = new IdSorter(federation.getSchema(), temporaryDirectory)) {
-      long documentCount = stageDocuments(input, staged, ids);
+        ImportEntries entries = new ImportEntries(temporaryDirectory);
+        IdIndex ids = new IdIndex(temporaryDirectory)) {
+      long documentCount = stageDocuments(input, staged, entries);
       long checkedSnapshot = log.readSnapshot(deadline).number();
       if (documentCount == 0) {
         return new Result(0, checkedSnapshot, List.of());
       }
-      IdRange idBounds = checkIdsAreNew(ids, input.getFileName());
+      IdRange idBounds = checkIdsAreNew(entries.sortEntries(), ids, input.getFileName());
       progress.accept(
           String.format(Locale.ROOT, "%,d documents read, building indexes", documentCount));
       List<Runnable> tasks = new ArrayList<>();
       staged.listShards().forEach(shard -> tasks.add(() -> staged.finishShard(shard)));
-      tasks.add(
-          () ->
-              staged.uploadIds(
-                  Iterators.transform(ids.iterateEntries(), IdSorter.Entry::id), documentCount));
+      tasks.add(() -> staged.uploadIds(ids.iterateIds(), documentCount));
       tasks.add(staged::finishViews);
       runForEach(tasks, Runnable::run);
       return new Result(
           documentCount,
-          staged.commit(checkedSnapshot, idBounds, id -> ids.findEntry(id) != null),
+          staged.commit(checkedSnapshot, idBounds, ids::contains),
           staged.listShards());
+    } catch (DocfedException e) {
+      throw staged.explainFailure(e);
     } finally {
       staged.discardUnlessCommitted();
     }
   }
 
   /** Batches are awaited in input order, so the error that is reported is the first in the file. */
-  private long stageDocuments(DocumentInput input, StagedImport staged, IdSorter ids)
+  private long stageDocuments(DocumentInput input, StagedImport staged, ImportEntries entries)
       throws IOException {
     record PendingBatch(Future<?> task, int byteCount) {}
     AtomicLong documentCount = new AtomicLong();
@@ -272,8 +279,8 @@ public final class Importer {
                   batch.parseDocuments(
                       (document, line) -> {
                         staged.addDocument(document, new Location(input.getFileName(), line));
-                        ids.add(
-                            new IdSorter.Entry(
+                        entries.add(
+                            new ImportEntries.Entry(
                                 document.id(),
                                 Schema.HEADER_INDEX,
                                 line,
@@ -297,14 +304,16 @@ public final class Importer {
     return documentCount.get();
   }
 
-  /** Returns the bounds of the ids. */
-  private IdRange checkIdsAreNew(IdSorter ids, String fileName) {
+  /** Adds the ids to the index, and returns their bounds. */
+  private IdRange checkIdsAreNew(
+      Iterator<ImportEntries.Entry> entries, IdIndex ids, String fileName) throws IOException {
     IdRange idBounds = IdRange.empty(federation.getSchema().identityType());
-    IdSorter.Entry previous = null;
-    for (Iterator<IdSorter.Entry> entries = ids.iterateEntries(); entries.hasNext(); ) {
+    ImportEntries.Entry previous = null;
+    while (entries.hasNext()) {
+      List<ImportEntries.Entry> batchEntries =
+          ImmutableList.copyOf(Iterators.limit(entries, ID_BATCH_SIZE));
       Map<BitSet, IdList.Builder> batch = new HashMap<>();
-      for (int i = 0; i < ID_BATCH_SIZE && entries.hasNext(); i++) {
-        IdSorter.Entry entry = entries.next();
+      for (ImportEntries.Entry entry : batchEntries) {
         if (previous != null && previous.id().equals(entry.id())) {
           throw new Location(fileName, entry.line())
               .createError(
@@ -325,11 +334,13 @@ public final class Importer {
       }
       StoredIds.Match stored = storedIds.findAny(idsByFragments);
       if (stored != null) {
-        throw new Location(fileName, Objects.requireNonNull(ids.findEntry(stored.id())).line())
+        long line = Iterables.find(batchEntries, entry -> entry.id().equals(stored.id())).line();
+        throw new Location(fileName, line)
             .createError(
                 ErrorCode.ALREADY_EXISTS,
                 "duplicate " + describeId(stored.id()) + ", which " + describeMatch(stored));
       }
+      ids.appendIds(Lists.transform(batchEntries, ImportEntries.Entry::id));
     }
     return idBounds;
   }

@@ -140,7 +140,12 @@ final class JsonLinesInput implements DocumentInput {
       } catch (DocfedException e) {
         throw location.createError(e.getMessage());
       } catch (JsonProcessingException e) {
-        String problem = e.getOriginalMessage();
+        // Jackson's advice names a setting that no user can change.
+        String problem =
+            e.getOriginalMessage()
+                .replaceFirst(
+                    ": enable `JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS`.*",
+                    "; write it in quotes");
         throw location.createError(
             problem.startsWith("Unexpected end-of-input")
                 ? "the line ends inside the document" + FORMAT_HINT

@@ -5,6 +5,7 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.ImportedIds;
 import io.docfed.definition.placement.PlacementLog;
 import io.docfed.definition.placement.PlacementState;
+import io.docfed.mediator.read.DefinitionChanges;
 import io.docfed.model.Deadline;
 import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DocfedException;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -272,6 +274,13 @@ final class StagedImport implements AutoCloseable {
             invalidationIds.put(shard, invalidationId);
           }
         });
+  }
+
+  /** Returns the change of the definition that may explain a failure before the commit. */
+  DocfedException explainFailure(DocfedException failure) {
+    return mayHaveCommitted
+        ? failure
+        : Objects.requireNonNullElse(DefinitionChanges.findChange(log, failure), failure);
   }
 
   /** Deletes the staged data, unless the import may have committed. */

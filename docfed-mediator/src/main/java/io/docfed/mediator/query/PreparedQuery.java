@@ -86,11 +86,12 @@ final class PreparedQuery {
         plan.columns().stream()
             .map(
                 column ->
-                    new ResultColumn(
-                        column.name(),
-                        column instanceof OutputColumn.Scalar scalar
-                            ? scalar.value().type()
-                            : null))
+                    switch (column) {
+                      case OutputColumn.Scalar(String name, Expression value) ->
+                          new ResultColumn(name, value.type());
+                      case OutputColumn.Items(String name, Fragment items) ->
+                          new ResultColumn(name, null, access.getVisibleFields(items));
+                    })
             .toList();
     rowProjection = createRowProjection();
     outputProjection =

@@ -1,6 +1,7 @@
 package io.docfed.mediator.query;
 
 import io.docfed.model.json.JsonSink;
+import io.docfed.model.value.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ public interface QueryResult extends AutoCloseable {
 
   /**
    * Returns a SQL value of the current row. A value that a partial answer lacks is null. For a
-   * collection column that is not null, returns a {@link JsonValue}.
+   * collection column that is not null, returns a {@link CollectionValue}.
    */
   @Nullable Object getValue(int columnIndex);
 
@@ -35,5 +36,10 @@ public interface QueryResult extends AutoCloseable {
   @FunctionalInterface
   interface JsonValue {
     void write(JsonSink sink);
+  }
+
+  /** The items of a collection, which are streamed from the sources if they are many. */
+  interface CollectionValue extends JsonValue {
+    Iterable<Row> getItems();
   }
 }

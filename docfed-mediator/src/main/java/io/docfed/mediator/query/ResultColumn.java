@@ -3,6 +3,7 @@ package io.docfed.mediator.query;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Field;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -15,9 +16,14 @@ import org.jspecify.annotations.Nullable;
  * A column of a result. Names may repeat.
  *
  * @param type null for a collection, whose values are JSON arrays
+ * @param itemFields the fields of a collection that the user may read, or else empty
  */
-public record ResultColumn(String name, @Nullable DataType type) {
+public record ResultColumn(String name, @Nullable DataType type, List<Field> itemFields) {
   private static final int MAX_TOTAL_NAME_LENGTH = 1 << 20;
+
+  public ResultColumn(String name, DataType type) {
+    this(name, type, List.of());
+  }
 
   public boolean isCollection() {
     return type == null;

@@ -16,6 +16,7 @@ import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.value.JsonbValue;
+import io.docfed.model.value.Row;
 import io.docfed.planner.logical.OutputColumn;
 import io.docfed.planner.logical.SelectPlan;
 import io.docfed.planner.sql.AnalyzedStatement;
@@ -37,6 +38,20 @@ final class RowFormat {
   private final byte[][] keys;
   private final int[] tupleIndexes;
 
+  private record DocumentItems(
+      AssembledDocument document, Fragment collection, boolean numbersAsStrings)
+      implements QueryResult.CollectionValue {
+    @Override
+    public void write(JsonSink sink) {
+      document.writeCollection(collection, sink, numbersAsStrings);
+    }
+
+    @Override
+    public Iterable<Row> getItems() {
+      return document.getItems(collection);
+    }
+  }
+
   RowFormat(SelectPlan plan, Fragment header) {
     this.header = header;
     columns = plan.columns();
@@ -51,7 +66,7 @@ final class RowFormat {
     }
   }
 
-  /** Returns a SQL value, a {@link UnknownValue} or a {@link QueryResult.JsonValue}. */
+  /** Returns a SQL value, a {@link UnknownValue} or a {@link QueryResult.CollectionValue}. */
   @Nullable Object getValue(@Nullable Object[] tuple, int columnIndex, boolean numbersAsStrings) {
     return switch (columns.get(columnIndex)) {
       case OutputColumn.Scalar scalar ->
@@ -62,8 +77,7 @@ final class RowFormat {
         AssembledDocument document = getDocument(tuple);
         List<String> missingSources = document.getMissingSources(items.collection());
         yield missingSources.isEmpty()
-            ? (QueryResult.JsonValue)
-                sink -> document.writeCollection(items.collection(), sink, numbersAsStrings)
+            ? new DocumentItems(document, items.collection(), numbersAsStrings)
             : new UnknownValue(missingSources);
       }
     };

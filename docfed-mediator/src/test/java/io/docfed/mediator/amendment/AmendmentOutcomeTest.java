@@ -535,14 +535,21 @@ class AmendmentOutcomeTest extends AmendmentFixture {
             CompletableFuture<AmendmentOutcome> outcome = new CompletableFuture<>();
             outcomes.add(outcome);
             Thread thread = Thread.startVirtualThread(() -> outcome.complete(amend(fields)));
-            while (Arrays.stream(thread.getStackTrace())
-                .noneMatch(frame -> frame.getMethodName().equals("join"))) {
+            while (!isQueued(thread)) {
               LockSupport.parkNanos(100_000);
             }
           }
         });
     AmendmentOutcome first = amend(requests.getFirst());
     return Stream.concat(Stream.of(first), outcomes.stream().map(CompletableFuture::join)).toList();
+  }
+
+  /** A thread also joins other futures before it has entered the document's queue. */
+  private static boolean isQueued(Thread thread) {
+    List<String> methodNames =
+        Arrays.stream(thread.getStackTrace()).map(StackTraceElement::getMethodName).toList();
+    return methodNames.indexOf("runInQueue") > 0
+        && methodNames.get(methodNames.indexOf("runInQueue") - 1).equals("join");
   }
 
   @Test

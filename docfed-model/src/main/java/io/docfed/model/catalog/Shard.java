@@ -84,6 +84,16 @@ public record Shard(int index, Source source, int number) {
     return source.getRange(id).covers(number, id >>> Source.STRIPE_BITS);
   }
 
+  /**
+   * Returns whether an ancestor's document goes to this shard. Unlike {@link #covers}, this does
+   * not change when a range is added, which may take ids that the lineage's history has.
+   */
+  public boolean inheritsId(DocumentId id) {
+    return id instanceof DocumentId.Numeric numeric
+        ? getRange().covers(number, numeric.value() >>> Source.STRIPE_BITS)
+        : covers(id);
+  }
+
   /** Returns those of the ids that this shard {@link #covers}. */
   public IdList selectIds(IdList ids) {
     return ids.select(index -> covers(ids.get(index)));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Ordering, casts and text forms of SQL values. */
 public final class SqlValues {
+  private static final DateTimeFormatter BC_DATE = DateTimeFormatter.ofPattern("yyyy-MM-dd");
   private static final int MAX_QUOTED_LENGTH = 80;
   private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]{1,1000}");
   private static final Pattern DECIMAL =
@@ -127,11 +128,21 @@ public final class SqlValues {
     return switch (value) {
       case BigDecimal number -> number.toPlainString();
       case Double _, Float _ -> FloatingPoint.format((Number) value);
+      case LocalDate date -> formatDate(date, "");
       case LocalDateTime time ->
-          DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
+          formatDate(time.toLocalDate(), " " + DateTimeFormatter.ISO_LOCAL_TIME.format(time));
       case List<?> elements -> ArrayText.format(elements, ArrayFunctions::formatElement);
       default -> value.toString();
     };
+  }
+
+  /** As in PostgreSQL, a year has no sign, and ISO 8601's year 0 is 1 BC. */
+  private static String formatDate(LocalDate date, String suffix) {
+    if (date.getYear() < 1) {
+      return BC_DATE.format(date) + suffix + " BC";
+    }
+    String text = date.toString();
+    return (text.startsWith("+") ? text.substring(1) : text) + suffix;
   }
 
   /** Returns the value as a SQL literal. */

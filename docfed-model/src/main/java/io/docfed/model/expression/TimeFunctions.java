@@ -134,10 +134,14 @@ final class TimeFunctions {
       case "week" -> BigDecimal.valueOf(time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
       case "month" -> BigDecimal.valueOf(time.getMonthValue());
       case "quarter" -> BigDecimal.valueOf(time.get(IsoFields.QUARTER_OF_YEAR));
-      case "year" -> BigDecimal.valueOf(time.getYear());
-      case "isoyear" -> BigDecimal.valueOf(time.get(IsoFields.WEEK_BASED_YEAR));
+      case "year" -> skipYearZero(time.getYear());
+      case "isoyear" -> skipYearZero(time.get(IsoFields.WEEK_BASED_YEAR));
       default -> throw createUnitError("extract", unit);
     };
+  }
+
+  private static BigDecimal skipYearZero(int isoYear) {
+    return BigDecimal.valueOf(isoYear < 1 ? isoYear - 1 : isoYear);
   }
 
   static BigDecimal extract(String unit, Interval interval) {

@@ -187,7 +187,8 @@ public final class DocumentParser {
     }
   }
 
-  private void setJsonNulls(Fragment fragment, List<String> names, @Nullable Object[] values) {
+  /** Stores JSON's null in the values of the fields that {@link JsonNulls#KEY} names. */
+  public void setJsonNulls(Fragment fragment, List<String> names, @Nullable Object[] values) {
     for (String name : names) {
       Field field = getDeclaredField(fragment, name);
       Object value = values[field.index()];

@@ -153,7 +153,7 @@ final class StatementParser {
     }
     if ((index == 0 || previous.equals("EXPLAIN") || previous.equals("ANALYZE"))
         && OTHER_STATEMENTS.contains(word)) {
-      return word + "; only SELECT and EXPLAIN [ANALYZE] are";
+      return word + " here; a query is a SELECT or an EXPLAIN [ANALYZE]";
     }
     if (previous.equals(";")) {
       return "more than one statement";

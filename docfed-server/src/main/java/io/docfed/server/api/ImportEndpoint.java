@@ -2,7 +2,9 @@ package io.docfed.server.api;
 
 import io.docfed.mediator.access.Role;
 import io.docfed.mediator.load.Importer;
+import io.docfed.mediator.load.RereadableInput;
 import io.docfed.model.Deadline;
+import io.docfed.model.DefinitionRetries;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.rpc.QueryId;
@@ -52,13 +54,21 @@ public final class ImportEndpoint {
     try {
       Deadline deadline = exchange.request().start(Duration.ofDays(7).toMillis()).getDeadline();
       String queryId = QueryId.format(exchange.request().getId());
-      Importer.Result result =
-          runtimes
-              .awaitActive(deadline)
-              .mediator()
-              .createImporter(
-                  deadline, progress -> LOG.debug("import query_id={}: {}", queryId, progress))
-              .importJsonLines("the request body", openCheckedBody(exchange));
+      Importer.Result result;
+      try (RereadableInput body =
+          runtimes.getCurrent().mediator().createImportInput(openCheckedBody(exchange))) {
+        result =
+            DefinitionRetries.runAttempts(
+                body::canReread,
+                () ->
+                    runtimes
+                        .awaitActive(deadline)
+                        .mediator()
+                        .createImporter(
+                            deadline,
+                            progress -> LOG.debug("import query_id={}: {}", queryId, progress))
+                        .importJsonLines("the request body", body.openStream()));
+      }
       exchange.request().recordResult(result.documentCount(), result.snapshot());
       exchange.writeJson(
           Json.createObject()

@@ -1,11 +1,9 @@
 package io.docfed.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.access.Role;
 import io.docfed.mediator.query.QueryRequest;
@@ -32,10 +30,7 @@ import io.docfed.server.json.JsonFields;
 import io.docfed.server.json.MemberWriter;
 import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Operation;
-import io.docfed.server.spreadsheet.ResultWorkbook;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -69,18 +64,6 @@ public final class QueryEndpoints {
       Stream.concat(
               FIRST_PAGE_FIELDS.stream(), Stream.of("cursor", "timeout_ms", "describe_columns"))
           .toList();
-  private static final List<String> SPREADSHEET_FIELDS =
-      List.of(
-          "sql",
-          "parameters",
-          "allow_partial",
-          "max_collection_size",
-          "use_views",
-          "freshness",
-          "snapshot",
-          "timeout_ms");
-  private static final String XLSX_TYPE =
-      "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet";
   private static final byte[] ROWS_START = "{\"rows\":[".getBytes(UTF_8);
 
   private final Supplier<Schema> schema;
@@ -94,22 +77,14 @@ public final class QueryEndpoints {
   public List<Route> listRoutes() {
     return List.of(
         Route.of(HttpMethod.POST, "/v1/query", Role.ANALYST, Operation.QUERY, this::runQuery),
-        Route.of(
-            HttpMethod.POST,
-            "/v1/spreadsheets",
-            Role.ANALYST,
-            Operation.QUERY,
-            this::exportSpreadsheet),
         Route.get(
             "/v1/documents/{type}/{id}", Role.ANALYST, Operation.DOCUMENT, this::getDocument));
   }
 
   private void runQuery(Exchange exchange) {
     JsonFields fields = new JsonFields(exchange.getBody(), QUERY_FIELDS);
-    long timeoutMillis =
-        fields.getLong("timeout_ms", 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS);
     boolean describesColumns = fields.getBoolean("describe_columns", false);
-    try (QueryResult result = startPage(exchange, fields, timeoutMillis)) {
+    try (QueryResult result = startPage(exchange, fields)) {
       // The buffer is taken after the search, so that few are in use and they stay in the caches.
       boolean hasRow = result.next();
       ByteWriter output = exchange.getBuffer();
@@ -129,44 +104,11 @@ public final class QueryEndpoints {
     }
   }
 
-  private void exportSpreadsheet(Exchange exchange) throws IOException {
-    JsonNode body = Json.parse(exchange.getBody());
-    JsonFields fields = new JsonFields(body, SPREADSHEET_FIELDS);
-    long timeoutMillis =
-        fields.getLong("timeout_ms", 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS);
-    boolean countsItems = fields.getLong("max_collection_size", 0, Integer.MAX_VALUE, 1) == 0;
-    ((ObjectNode) body).put("page_size", Long.MAX_VALUE);
-    ResultWorkbook workbook;
-    QuerySummary summary;
-    try (QueryResult result = startPage(exchange, fields, timeoutMillis)) {
-      QueryContext context = requireNonNull(exchange.request().findContext());
-      workbook = new ResultWorkbook(result, countsItems, context.createMeter());
-      summary = result.getSummary();
-    }
-    exchange.request().recordResult(workbook.getRowCount(), summary.snapshot());
-    ByteWriter text = new ByteWriter();
-    MemberWriter description = new MemberWriter(text, '{');
-    writeOutcome(description, exchange, summary);
-    description
-        .addLong("row_count", workbook.getRowCount())
-        .addLong("truncated_row_count", workbook.getTruncatedRowCount())
-        .beginObject("stats")
-        .addMillis("elapsed_ms", exchange.request().getElapsedNanos())
-        .endObject();
-    description.endObject();
-    exchange.setHeader("docfed-summary", new String(text.toByteArray(), UTF_8));
-    exchange.setHeader(HttpHeaderNames.CONTENT_TYPE, XLSX_TYPE);
-    workbook.writeTo(exchange.asOutputStream());
-  }
-
-  private QueryResult startPage(Exchange exchange, JsonFields fields, long timeoutMillis) {
+  private QueryResult startPage(Exchange exchange, JsonFields fields) {
     ActiveRequest request = exchange.request();
     if (!fields.has("cursor")) {
-      exchange.checkOrdinaryBodySize();
-      QueryRequest query = parseQuery(fields);
-      request.describe(query.sql(), query.parameters());
-      return queries.execute(
-          query, exchange.getPrincipal(), startRequest(exchange, fields, timeoutMillis));
+      QueryRequest query = describeQuery(exchange, fields);
+      return queries.execute(query, exchange.getPrincipal(), startQuery(exchange, fields));
     }
     for (String name : FIRST_PAGE_FIELDS) {
       if (fields.has(name)) {
@@ -177,7 +119,23 @@ public final class QueryEndpoints {
     String cursor = fields.getString("cursor");
     QueryRequest query = queries.decodeCursor(cursor, exchange.getPrincipal());
     request.describe("/* next page */ " + query.sql(), query.parameters());
-    return queries.resume(cursor, exchange.getPrincipal(), request.start(timeoutMillis));
+    return queries.resume(cursor, exchange.getPrincipal(), request.start(getTimeoutMillis(fields)));
+  }
+
+  /** Parses the query, and names it for the audit log. */
+  static QueryRequest describeQuery(Exchange exchange, JsonFields fields) {
+    exchange.checkOrdinaryBodySize();
+    QueryRequest query = parseQuery(fields);
+    exchange.request().describe(query.sql(), query.parameters());
+    return query;
+  }
+
+  static QueryContext startQuery(Exchange exchange, JsonFields fields) {
+    return startRequest(exchange, fields, getTimeoutMillis(fields));
+  }
+
+  private static long getTimeoutMillis(JsonFields fields) {
+    return fields.getLong("timeout_ms", 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS);
   }
 
   private static QueryContext startRequest(
@@ -287,7 +245,7 @@ public final class QueryEndpoints {
     trailer.endObject();
   }
 
-  private static void writeOutcome(MemberWriter output, Exchange exchange, QuerySummary summary) {
+  static void writeOutcome(MemberWriter output, Exchange exchange, QuerySummary summary) {
     output
         .addLong("snapshot", summary.snapshot())
         .addBoolean("complete", summary.isComplete())

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import io.docfed.mediator.access.Role;
 import io.docfed.mediator.admission.Ticket;
 import io.docfed.mediator.amendment.TransactionPlan;
@@ -31,6 +33,7 @@ import java.util.function.Supplier;
 public final class TransactionEndpoint {
   private static final long TIMEOUT_MILLIS = 120_000;
   private static final int PART_BYTES = 64 << 10;
+  private static final int MAX_AUDITED_ID_LENGTH = 256;
   private static final List<String> FIELD_NAMES =
       List.of("amendment_id", "type", "reason", "amendments");
 
@@ -61,10 +64,28 @@ public final class TransactionEndpoint {
     }
     TransactionPlan plan =
         TransactionPlan.createFixed(amendmentId, fields.findString("reason"), amendments);
-    request.describe(request.getText(), List.of(amendmentId));
+    List<String> auditedValues = Lists.newArrayList(amendmentId);
+    for (byte[] amendment : amendments) {
+      auditedValues.add(readDocumentId(amendment));
+    }
+    request.describe(request.getText(), auditedValues);
     AmendmentEndpoints.runBeforeAmendment(request::auditStart);
     exchange.checkAccess();
     AmendmentEndpoints.writeOutcome(exchange, transactions.commitPlan(plan, request));
+  }
+
+  /** Returns the text of the field id, before its validation, or "" if there is none. */
+  private static String readDocumentId(byte[] amendment) throws IOException {
+    try (JsonParser parser = JsonInput.MAPPER.createParser(amendment)) {
+      parser.nextToken();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        if (parser.nextToken().isScalarValue() && name.equals("id")) {
+          return Ascii.truncate(parser.getText(), MAX_AUDITED_ID_LENGTH, "...");
+        }
+        parser.skipChildren();
+      }
+      return "";
+    }
   }
 
   /** A slow client holds no slot. */

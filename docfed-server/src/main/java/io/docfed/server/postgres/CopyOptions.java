@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
 import io.docfed.planner.sql.Lexeme;
+import io.docfed.server.columnar.ColumnarFormat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options of COPY TO STDOUT.
  *
+ * @param columnarFormat the format of a file that replaces the rows of the format BINARY, if any
  * @param forcedQuoteColumns the columns that CSV always quotes, or null for all
  */
 record CopyOptions(
     Format format,
+    @Nullable ColumnarFormat columnarFormat,
     boolean hasHeader,
     char delimiter,
     String nullText,
@@ -92,13 +95,17 @@ record CopyOptions(
   private static CopyOptions create(
       Map<String, String> values, @Nullable List<String> forcedQuoteColumns) {
     String formatName = values.getOrDefault("format", "text");
+    ColumnarFormat columnarFormat = ColumnarFormat.findByName(formatName);
     Format format =
         switch (formatName) {
           case "text" -> Format.TEXT;
           case "csv" -> Format.CSV;
           case "binary" -> Format.BINARY;
+          case String _ when columnarFormat != null -> Format.BINARY;
           default ->
-              throw createOptionError("\"format\" must be text, csv or binary, not " + formatName);
+              throw createOptionError(
+                  "\"format\" must be text, csv, binary, parquet, arrow or 'arrow-stream', not "
+                      + formatName);
         };
     for (String name : values.keySet()) {
       checkOption(
@@ -120,6 +127,7 @@ record CopyOptions(
         "\"null\" cannot contain a line break, the delimiter or the quote");
     return new CopyOptions(
         format,
+        columnarFormat,
         (Boolean) SqlValues.cast(values.getOrDefault("header", "false"), DataType.BOOLEAN),
         delimiter,
         nullText,

@@ -52,7 +52,7 @@ final class CopyOutput implements RowWriter.Factory {
   }
 
   void writeEnd(long rowCount) {
-    if (isBinary) {
+    if (isBinary && options.columnarFormat() == null) {
       writer.begin('d').getBuffer().writeBytes(rowCount == 0 ? BINARY_HEADER : new byte[0]);
       writer.addShort(-1).end();
     }

@@ -3,6 +3,7 @@ package io.docfed.server.postgres;
 import io.docfed.mediator.query.QueryService;
 import io.docfed.model.schema.Schema;
 import io.docfed.server.auth.Authenticator;
+import io.docfed.server.columnar.ColumnarExports;
 import io.docfed.server.net.BufferPool;
 import io.docfed.server.net.UnauthenticatedConnections;
 import io.docfed.server.request.RequestTracker;
@@ -29,6 +30,7 @@ public final class PostgresProtocol {
 
   final Supplier<Schema> schema;
   final QueryService queries;
+  final ColumnarExports exports;
   final Transactions transactions;
   final Authenticator authenticator;
   final RequestTracker tracker;
@@ -40,12 +42,14 @@ public final class PostgresProtocol {
   public PostgresProtocol(
       Supplier<Schema> schema,
       QueryService queries,
+      ColumnarExports exports,
       Transactions transactions,
       Authenticator authenticator,
       RequestTracker tracker,
       @Nullable Supplier<SslContext> tls) {
     this.schema = schema;
     this.queries = queries;
+    this.exports = exports;
     this.authenticator = authenticator;
     this.transactions = transactions;
     this.tracker = tracker;

@@ -2,24 +2,22 @@ package io.docfed.server.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.amendment.TransactionPlan;
 import io.docfed.mediator.query.QueryRequest;
 import io.docfed.mediator.query.QueryResult;
 import io.docfed.mediator.query.QuerySummary;
 import io.docfed.mediator.query.ResultColumn;
-import io.docfed.mediator.query.StatementDescription;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
-import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.json.JsonSink;
-import io.docfed.model.schema.DataType;
+import io.docfed.server.columnar.ColumnarExport;
+import io.docfed.server.columnar.ColumnarExports;
+import io.docfed.server.columnar.ColumnarFormat;
 import io.docfed.server.net.ClientOutput;
-import io.docfed.server.postgres.catalog.CatalogQuery;
 import io.docfed.server.postgres.catalog.SessionState;
 import io.docfed.server.postgres.catalog.SystemCatalog;
 import io.docfed.server.request.ActiveRequest;
@@ -31,16 +29,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Prepares and runs the queries of one session, on the engine or on the system catalog. */
+/** Runs the queries of one session, on the engine or on the system catalog. */
 final class QueryRunner {
-  private static final int STATEMENT_OVERHEAD_BYTES = 256;
-  private static final int PARSE_TREE_BYTES_PER_CHARACTER = 30;
-  private static final Set<Integer> UNSPECIFIED_OIDS = Set.of(0, 705);
-
   private final PostgresProtocol protocol;
   private final Channel channel;
   private final Client client;
@@ -49,7 +43,6 @@ final class QueryRunner {
   private final SessionState session;
   private final Supplier<@Nullable String> token;
   private volatile @Nullable ActiveRequest runningRequest;
-  private volatile @Nullable Deadline lastAnalysisDeadline;
 
   QueryRunner(
       PostgresProtocol protocol,
@@ -70,149 +63,10 @@ final class QueryRunner {
 
   /** Cancels the statement that is running, if any. Thread-safe. */
   void cancel() {
-    Deadline analysisDeadline = lastAnalysisDeadline;
-    if (analysisDeadline != null) {
-      analysisDeadline.cancel();
-    }
     ActiveRequest request = runningRequest;
     if (request != null) {
       request.cancel();
     }
-  }
-
-  /**
-   * Analyzes a query, which may wait for that of another large statement until it is cancelled or
-   * times out.
-   */
-  PreparedStatement prepare(
-      String sql, List<Integer> typeOids, Principal user, long timeoutMillis) {
-    Deadline deadline = Deadline.afterMillis(timeoutMillis);
-    lastAnalysisDeadline = deadline;
-    return new WorkMeter(deadline, () -> {}, _ -> {})
-        .runMetered(() -> analyzeQuery(sql, typeOids, user));
-  }
-
-  /** A query that the engine rejects may still be one of the system catalog. */
-  private PreparedStatement analyzeQuery(String sql, List<Integer> typeOids, Principal user) {
-    List<@Nullable PostgresType> declared = new ArrayList<>();
-    for (int oid : typeOids) {
-      PostgresType type = UNSPECIFIED_OIDS.contains(oid) ? null : PostgresType.findByOid(oid);
-      if (type == null && !UNSPECIFIED_OIDS.contains(oid)) {
-        throw new DocfedException(
-            ErrorCode.UNSUPPORTED_QUERY,
-            "parameter $%d has the unsupported type with OID %d"
-                .formatted(declared.size() + 1, oid));
-      }
-      declared.add(type);
-    }
-    List<@Nullable DataType> types = convertDeclaredTypes(declared);
-    StatementDescription description;
-    try {
-      description = protocol.queries.describe(sql, types, user);
-      if (addInferredTypes(types, description.parameterTypes())) {
-        description = protocol.queries.describe(sql, types, user);
-      }
-    } catch (DocfedException e) {
-      return prepareOnCatalog(sql, declared, user, e);
-    }
-    List<PostgresType> wireTypes =
-        chooseWireTypes(declared, Lists.transform(description.parameterTypes(), PostgresType::of));
-    return new PreparedStatement(
-        new Command.Query(sql),
-        STATEMENT_OVERHEAD_BYTES + sql.length(),
-        wireTypes,
-        types,
-        Column.convertAll(description.columns()));
-  }
-
-  private PreparedStatement prepareOnCatalog(
-      String sql,
-      List<@Nullable PostgresType> declared,
-      Principal user,
-      DocfedException engineFailure) {
-    CatalogQuery query;
-    try {
-      query = CatalogQuery.prepareIfCatalog(sql, declared, createCatalog(user));
-    } catch (DocfedException e) {
-      throw auditRejection(sql, user, e);
-    }
-    if (query == null) {
-      throw auditRejection(sql, user, engineFailure);
-    }
-    return new PreparedStatement(
-        new Command.Catalog(sql, query),
-        STATEMENT_OVERHEAD_BYTES + sql.length() * PARSE_TREE_BYTES_PER_CHARACTER,
-        chooseWireTypes(declared, query.getParameterTypes()),
-        List.of(),
-        query.getColumns());
-  }
-
-  private SystemCatalog createCatalog(Principal user) {
-    return new SystemCatalog(protocol.schema.get(), user, session);
-  }
-
-  /**
-   * The engine infers the types that are null. It does so for an array too, unless its elements are
-   * times, whose values do not show whether they have a zone, or numbers, which may not fit the
-   * other operand's type.
-   */
-  private static List<@Nullable DataType> convertDeclaredTypes(
-      List<@Nullable PostgresType> declared) {
-    List<@Nullable DataType> types = new ArrayList<>(declared.size());
-    for (PostgresType type : declared) {
-      if (type == null || !type.isArray()) {
-        types.add(type == null ? null : type.getDataType());
-      } else {
-        DataType element = type.getDataType();
-        types.add(isTime(element) || element.isNumeric() ? DataType.arrayOf(element) : null);
-      }
-    }
-    return types;
-  }
-
-  /**
-   * The client sends a value of the described type, so every use of the parameter must have that
-   * type. Returns whether a type was added.
-   */
-  private static boolean addInferredTypes(List<@Nullable DataType> types, List<DataType> inferred) {
-    boolean isChanged = false;
-    for (int i = 0; i < inferred.size(); i++) {
-      if (i == types.size()) {
-        types.add(null);
-      }
-      DataType type = inferred.get(i);
-      DataType scalarType = type.kind() == DataType.Kind.ARRAY ? type.elementType() : type;
-      if (types.get(i) == null
-          && !scalarType.isText()
-          && (type.equals(scalarType) || isTime(scalarType) || scalarType.isNumeric())) {
-        types.set(i, type);
-        isChanged = true;
-      }
-    }
-    return isChanged;
-  }
-
-  private static boolean isTime(DataType type) {
-    return type.isTimestamp() || type.equals(DataType.DATE);
-  }
-
-  private static List<PostgresType> chooseWireTypes(
-      List<@Nullable PostgresType> declared, List<PostgresType> inferred) {
-    List<PostgresType> wireTypes = new ArrayList<>();
-    for (int i = 0; i < Math.max(inferred.size(), declared.size()); i++) {
-      PostgresType type = i < declared.size() ? declared.get(i) : null;
-      wireTypes.add(
-          type != null ? type : i < inferred.size() ? inferred.get(i) : PostgresType.VARCHAR);
-    }
-    return wireTypes;
-  }
-
-  DocfedException auditRejection(String sql, Principal user, DocfedException failure) {
-    ActiveRequest request = protocol.tracker.begin(Operation.QUERY, user, client);
-    request.describe(sql, List.of());
-    DocfedException refusal = request.recordFailure(failure);
-    request.finish();
-    return refusal;
   }
 
   /** Catalog queries take their turn like any other, since a client chooses what they cost. */
@@ -229,7 +83,10 @@ final class QueryRunner {
               () ->
                   command
                       .query()
-                      .execute(createCatalog(user), portal.parameters, context.getDeadline()));
+                      .execute(
+                          new SystemCatalog(protocol.schema.get(), user, session),
+                          portal.parameters,
+                          context.getDeadline()));
     } catch (RuntimeException e) {
       throw request.recordFailure(e);
     } finally {
@@ -262,7 +119,7 @@ final class QueryRunner {
     if (portal.statement.command() instanceof Command.Catalog command) {
       sendCatalogRows(portal, command, maxRows, rowWriters, user);
     } else {
-      sendEngineRows(portal, maxRows, rowWriters, user);
+      runOnEngine(portal, user, request -> streamResult(portal, request, maxRows, rowWriters));
     }
     portal.failed = false;
     return portal.sentRowCount - countBefore;
@@ -273,10 +130,50 @@ final class QueryRunner {
     CopyOutput output =
         new CopyOutput(
             writer, requireNonNull(portal.statement.columns()), options, portal.createEncoder());
-    output.writeStart();
-    long rowCount = sendRows(portal, Long.MAX_VALUE, output, user);
-    output.writeEnd(rowCount);
-    return rowCount;
+    ColumnarFormat format = options.columnarFormat();
+    if (format == null) {
+      output.writeStart();
+      var _ = sendRows(portal, Long.MAX_VALUE, output, user);
+    } else if (portal.statement.command() instanceof Command.Catalog) {
+      throw PostgresException.createUnsupported("COPY of the system catalog as " + format);
+    } else {
+      runOnEngine(portal, user, request -> exportResult(portal, request, format, output));
+    }
+    output.writeEnd(portal.sentRowCount);
+    return portal.sentRowCount;
+  }
+
+  private void exportResult(
+      Portal portal, ActiveRequest request, ColumnarFormat format, CopyOutput copy) {
+    request.describe(((Command.Query) portal.statement.command()).sql(), portal.parameters);
+    ColumnarExports.checkOptions(
+        format,
+        portal.settings.isEnabled(SessionSettings.ALLOW_PARTIAL),
+        portal.settings.getMaxCollectionSize());
+    QueryResult result = startQuery(portal, request, false);
+    portal.result = null;
+    QueryContext context = requireNonNull(request.findContext());
+    ClientOutput output = new ClientOutput(channel);
+    QuerySummary summary;
+    try (ColumnarExport export =
+        protocol.exports.spoolResult(result, request.getPrincipal().name(), context)) {
+      copy.writeStart();
+      export.writeTo(format, new CopyDataStream(writer, createChunkSender(request, output)));
+      portal.sentRowCount = export.getRowCount();
+      summary = export.getSummary();
+    } finally {
+      output.releaseMemory(request.getTicket());
+    }
+    request.awaitAudit();
+    reportProgress(portal, request, summary, false);
+  }
+
+  private Runnable createChunkSender(ActiveRequest request, ClientOutput output) {
+    Deadline deadline = requireNonNull(request.findContext()).getDeadline();
+    return () -> {
+      request.awaitAudit();
+      output.writeChunk(writer.getBuffer(), request.getTicket(), deadline);
+    };
   }
 
   /** Runs the query of a write, and returns each row as JSON. */
@@ -331,8 +228,7 @@ final class QueryRunner {
     }
   }
 
-  private void sendEngineRows(
-      Portal portal, long maxRows, RowWriter.Factory rowWriters, Principal user) {
+  private void runOnEngine(Portal portal, Principal user, Consumer<ActiveRequest> sender) {
     if (portal.request == null) {
       portal.request = protocol.tracker.begin(Operation.QUERY, user, client);
       portal.request.setToken(token.get());
@@ -348,7 +244,7 @@ final class QueryRunner {
         throw new DocfedException(
             ErrorCode.FORBIDDEN, "the user's role or policy changed while the cursor was open");
       }
-      request.runInScope(() -> streamResult(portal, request, maxRows, rowWriters));
+      request.runInScope(() -> sender.accept(request));
     } catch (RuntimeException | VirtualMachineError | AssertionError e) {
       DocfedException failure = request.recordFailure(e);
       if (request.findAuditFailure() != null) {
@@ -369,12 +265,7 @@ final class QueryRunner {
     deadline.check();
     request.getTicket().resume(deadline);
     ClientOutput output = new ClientOutput(channel);
-    RowWriter rowWriter =
-        rowWriters.create(
-            () -> {
-              request.awaitAudit();
-              output.writeChunk(writer.getBuffer(), request.getTicket(), deadline);
-            });
+    RowWriter rowWriter = rowWriters.create(createChunkSender(request, output));
     boolean hasMore = true;
     try {
       for (long i = 0; i < maxRows && (hasMore = result.next()); i++) {

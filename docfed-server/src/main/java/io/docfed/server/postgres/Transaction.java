@@ -9,6 +9,7 @@ import io.docfed.model.expression.SqlValues;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ final class Transaction {
 
   private static final int SAVEPOINT_BYTES = 224;
   private static final int SETTINGS_BYTES = 1280;
+
+  private static final Set<String> RETRYABLE_STATES =
+      Set.of("HV00N", "40001", "53000", "57014", "58000", "58030", "72000");
 
   /** The totalBytes are the heap size of this savepoint and all earlier ones. */
   private record Savepoint(
@@ -178,13 +182,33 @@ final class Transaction {
   /** Consumes the chosen amendment id, also if the transaction fails later. */
   void recordWrite(boolean hasCommitted) {
     committedWriteCount += hasCommitted ? 1 : 0;
-    settings.setValue(SessionSettings.AMENDMENT_ID, "", false);
-    settingsAtStart = settingsAtStart.withValue(SessionSettings.AMENDMENT_ID, "", false);
+    setAmendmentId("");
+  }
+
+  /** The value outlasts a failure of the transaction. */
+  void setAmendmentId(String amendmentId) {
+    settings.setValue(SessionSettings.AMENDMENT_ID, amendmentId, false);
+    settingsAtStart = settingsAtStart.withValue(SessionSettings.AMENDMENT_ID, amendmentId, false);
   }
 
   /** Returns the number of writes that PostgreSQL would undo with this transaction. */
   int getCommittedWriteCount() {
     return committedWriteCount;
+  }
+
+  /**
+   * A client may assume that an error has undone the earlier statements of its batch, so no
+   * SQLSTATE may then tell it to repeat them.
+   */
+  DocfedException mentionCommittedWrites(DocfedException failure) {
+    if (committedWriteCount == 0) {
+      return failure;
+    }
+    String sqlState = PostgresException.getSqlState(failure);
+    return new PostgresException(
+        RETRYABLE_STATES.contains(sqlState) ? PostgresException.COMPLETION_UNKNOWN : sqlState,
+        "%s (%d write statements of this request have committed, and stay so)"
+            .formatted(failure.getMessage(), committedWriteCount));
   }
 
   void recordFailure() {

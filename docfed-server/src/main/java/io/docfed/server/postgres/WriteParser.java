@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteParser {
   private static final String LIMIT = " LIMIT " + (TransactionPlan.MAX_DOCUMENT_COUNT + 1);
+  private static final Pattern PARAMETER = Pattern.compile("[(\\s]*+\\$\\d++[)\\s]*+");
 
   private final Schema schema;
   private final TokenReader tokens;
@@ -204,14 +206,16 @@ final class WriteParser {
     if (Ascii.equalsIgnoreCase(expression, "default")) {
       throw PostgresException.createUnsupported("DEFAULT; omit the column, or give NULL");
     }
-    // A field's times are in UTC, but a direct cast of a timestamptz gives the session's local
-    // time.
-    // Its text has the offset, which the cast of a text applies.
-    boolean hasTimes = (type.isArray() ? type.elementType() : type).isTimestamp();
-    return (hasTimes
-            ? "CAST(CAST(COALESCE((%1$s), CAST(NULL AS %2$s)) AS text) AS %2$s)"
-            : "CAST((%s) AS %s)")
-        .formatted(expression, formatType(type));
+    if (!(type.isArray() ? type.elementType() : type).isTimestamp()) {
+      return "CAST((%s) AS %s)".formatted(expression, formatType(type));
+    }
+    // COALESCE gives an untyped parameter the field's type, and does not convert a typed one.
+    String typed =
+        PARAMETER.matcher(expression).matches()
+            ? "COALESCE((%s), CAST(NULL AS %s))".formatted(expression, formatType(type))
+            : expression;
+    // A direct cast of a timestamptz gives local time instead of UTC. Its text has the offset.
+    return "CAST(CAST((%s) AS text) AS %s)".formatted(typed, formatType(type));
   }
 
   private static String formatType(DataType type) {

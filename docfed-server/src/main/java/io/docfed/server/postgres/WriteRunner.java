@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Prepares and commits the write statements of one session. Each is a transaction of its own. */
 final class WriteRunner {
   /** What a statement has changed. The portal is null without RETURNING. */
-  record Outcome(String tag, @Nullable Portal returning) {}
+  record Outcome(String amendmentId, String tag, @Nullable Portal returning) {}
 
   /** Makes a portal of the session for a query that a write needs. */
   interface PortalFactory {
@@ -40,6 +40,7 @@ final class WriteRunner {
 
   private final PostgresProtocol protocol;
   private final Client client;
+  private final QueryPreparer preparer;
   private final QueryRunner queries;
   private final Transaction transaction;
   private final PortalFactory portals;
@@ -48,11 +49,13 @@ final class WriteRunner {
   WriteRunner(
       PostgresProtocol protocol,
       Client client,
+      QueryPreparer preparer,
       QueryRunner queries,
       Transaction transaction,
       PortalFactory portals) {
     this.protocol = protocol;
     this.client = client;
+    this.preparer = preparer;
     this.queries = queries;
     this.transaction = transaction;
     this.portals = portals;
@@ -69,7 +72,7 @@ final class WriteRunner {
   PreparedStatement prepare(
       String sql, List<Integer> typeOids, Principal user, long timeoutMillis) {
     if (user.role() == Role.ANALYST) {
-      throw queries.auditRejection(
+      throw preparer.auditRejection(
           sql,
           user,
           new DocfedException(ErrorCode.FORBIDDEN, "changing documents requires the role officer"));
@@ -84,19 +87,19 @@ final class WriteRunner {
     }
     try {
       PreparedStatement rows =
-          queries.prepare(
+          preparer.prepare(
               statement.rowsSql(),
               oids.subList(0, statement.rowsParameterCount()),
               user,
               timeoutMillis);
       if (statement.inputSql() != null) {
-        checkColumnCount(queries.prepare(statement.inputSql(), oids, user, timeoutMillis), rows);
+        checkColumnCount(preparer.prepare(statement.inputSql(), oids, user, timeoutMillis), rows);
       }
       Collections.copy(oids, Lists.transform(rows.wireTypes(), PostgresType::getOid));
       PreparedStatement returning =
           statement.returningSql() == null
               ? null
-              : queries.prepare(statement.returningSql(), oids, user, timeoutMillis);
+              : preparer.prepare(statement.returningSql(), oids, user, timeoutMillis);
       return new PreparedStatement(
           new Command.PreparedWrite(statement, rows, returning),
           sql.length() + rows.sizeBytes() + (returning == null ? 0 : returning.sizeBytes()),
@@ -144,7 +147,7 @@ final class WriteRunner {
           TransactionPlan.createComputed(
               amendmentId,
               Strings.emptyToNull(settings.getValue(SessionSettings.REASON)),
-              encodeStatement(write.statement(), portal),
+              encodeStatement(write.statement(), portal, user),
               snapshot -> {
                 request.getTicket().suspend();
                 List<byte[]> amendments = readAmendments(portal, write, snapshot, user);
@@ -166,7 +169,30 @@ final class WriteRunner {
       request.finish();
     }
     transaction.recordWrite(number != 0);
-    return describeCommit(portal, write, number);
+    try {
+      return describeCommit(portal, write, amendmentId, number);
+    } catch (DocfedException e) {
+      throw reportFailureAfterCommit(portal, amendmentId, e);
+    }
+  }
+
+  /**
+   * Returns the error for a statement that has committed, but cannot report its result. A chosen id
+   * is set again, so that a repeated statement finds the commit.
+   */
+  DocfedException reportFailureAfterCommit(
+      Portal portal, String amendmentId, DocfedException failure) {
+    if (failure.getCode() == ErrorCode.UNAUTHENTICATED) {
+      return failure;
+    }
+    transaction.setAmendmentId(portal.settings.getValue(SessionSettings.AMENDMENT_ID));
+    return new PostgresException(
+        PostgresException.COMPLETION_UNKNOWN,
+        "the statement has committed, but its result failed with %s: %s. To read it, SET amendment_id = %s and repeat the statement"
+            .formatted(
+                PostgresException.getSqlState(failure),
+                failure.getMessage(),
+                SqlValues.formatLiteral(amendmentId)));
   }
 
   private void checkWritable(SettingValues settings, Principal user) {
@@ -188,8 +214,10 @@ final class WriteRunner {
     }
   }
 
-  private static byte[] encodeStatement(WriteStatement statement, Portal portal) {
+  /** One text selects other documents for another user, who must not get the first one's result. */
+  private static byte[] encodeStatement(WriteStatement statement, Portal portal, Principal user) {
     ByteWriter output = new ByteWriter();
+    output.writeString(user.name());
     output.writeString(statement.sql().strip());
     SqlValueCodec.writeAll(output, portal.parameters.toArray());
     return output.toByteArray();
@@ -237,16 +265,18 @@ final class WriteRunner {
   }
 
   /** The log names the documents, since an earlier run of the statement may have committed. */
-  private Outcome describeCommit(Portal portal, Command.PreparedWrite write, long number) {
+  private Outcome describeCommit(
+      Portal portal, Command.PreparedWrite write, String amendmentId, long number) {
     WriteStatement.Kind kind = write.statement().kind();
     if (number == 0) {
-      return new Outcome(kind.formatTag(0), null);
+      return new Outcome(amendmentId, kind.formatTag(0), null);
     }
     LogIndex.ChangedDocuments changed = protocol.transactions.readTransaction(number);
     List<@Nullable Object> parameters = new ArrayList<>(portal.parameters);
     parameters.add(changed.ids().toList().stream().map(DocumentId::getStoredValue).toList());
     long snapshot = kind == WriteStatement.Kind.DELETE ? changed.previousSnapshot() : number;
     return new Outcome(
+        amendmentId,
         kind.formatTag(changed.ids().size()),
         write.returning() == null
             ? null

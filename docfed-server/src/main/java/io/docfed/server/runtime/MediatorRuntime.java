@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 public record MediatorRuntime(
     Mediator mediator,
     ClusterMonitor cluster,
-    DiskGauges disks,
+    NodeGauges nodes,
     ViewMonitor views,
     Supplier<DefinitionStatus> definition) {
   public Federation getFederation() {

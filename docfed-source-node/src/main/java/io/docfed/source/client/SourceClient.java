@@ -50,6 +50,8 @@ public interface SourceClient {
    *     its views and capabilities
    * @param reportsIdConflicts whether a read-only source returns rows whose id another partition
    *     holds, instead of failing
+   * @param keepsStoredVersion whether a header that stores {@code _version} has that value, even if
+   *     a later commit has changed only other sources
    * @param responseBudget receives a response's size on an event loop, and may throw a
    *     DocfedException, which discards the response and fails the call
    */
@@ -60,24 +62,58 @@ public interface SourceClient {
       long queryId,
       boolean includesHiddenRows,
       boolean reportsIdConflicts,
+      boolean keepsStoredVersion,
       IntConsumer responseBudget) {
     public CallOptions(Snapshot snapshot, Deadline deadline, boolean bulk, long queryId) {
-      this(snapshot, deadline, bulk, queryId, false, false, _ -> {});
+      this(snapshot, deadline, bulk, queryId, false, false, false, _ -> {});
     }
 
     public CallOptions withHiddenRows() {
       return new CallOptions(
-          snapshot, deadline, bulk, queryId, true, reportsIdConflicts, responseBudget);
+          snapshot,
+          deadline,
+          bulk,
+          queryId,
+          true,
+          reportsIdConflicts,
+          keepsStoredVersion,
+          responseBudget);
     }
 
     public CallOptions withIdConflicts(boolean isReported) {
       return new CallOptions(
-          snapshot, deadline, bulk, queryId, includesHiddenRows, isReported, responseBudget);
+          snapshot,
+          deadline,
+          bulk,
+          queryId,
+          includesHiddenRows,
+          isReported,
+          keepsStoredVersion,
+          responseBudget);
+    }
+
+    public CallOptions withStoredVersion() {
+      return new CallOptions(
+          snapshot,
+          deadline,
+          bulk,
+          queryId,
+          includesHiddenRows,
+          reportsIdConflicts,
+          true,
+          responseBudget);
     }
 
     public CallOptions withResponseBudget(IntConsumer budget) {
       return new CallOptions(
-          snapshot, deadline, bulk, queryId, includesHiddenRows, reportsIdConflicts, budget);
+          snapshot,
+          deadline,
+          bulk,
+          queryId,
+          includesHiddenRows,
+          reportsIdConflicts,
+          keepsStoredVersion,
+          budget);
     }
   }
 }

@@ -30,6 +30,7 @@ import io.docfed.source.node.lifecycle.ProgressMonitor;
 import io.docfed.source.node.lifecycle.ReplicaContext;
 import io.docfed.source.node.lifecycle.ReplicaLifecycle;
 import io.docfed.source.node.prepare.PrepareService;
+import io.docfed.source.node.prepare.PreviewService;
 import io.docfed.source.node.prepare.RuleMonitor;
 import io.docfed.source.node.read.SubqueryService;
 import io.docfed.source.node.recovery.KnownSources;
@@ -67,6 +68,7 @@ public final class SourceNode implements AutoCloseable {
   private final SubqueryService subqueries;
   private final TransferService transfers;
   private final PrepareService prepares;
+  private final PreviewService previews;
   private final RuleMonitor ruleMonitor;
   private final ProgressMonitor monitor;
   private final boolean isReadOnly;
@@ -130,6 +132,7 @@ public final class SourceNode implements AutoCloseable {
     transfers = new TransferService(shard, log, state, storage);
     ruleMonitor = new RuleMonitor(shard.getName(), log, state, storage);
     prepares = new PrepareService(shard, log, state, storage);
+    previews = new PreviewService(shard, state, storage);
     monitor =
         new ProgressMonitor(
             state,
@@ -191,12 +194,9 @@ public final class SourceNode implements AutoCloseable {
         .addInline(SourceMethods.CONFLICT_REPORTING_SUBQUERY, subqueries::submitReportingConflicts)
         .addInline(SourceMethods.PARTITION_SUBQUERY, subqueries::submitInAnyState)
         .addInline(SourceMethods.PREPARE, prepares::submit)
-        .addInline(SourceMethods.CHECK_CHANGES, prepares::submitCheck)
-        .addInline(SourceMethods.LIST_AFFECTED_DATA, prepares::submitAffectedDataQuery)
-        .addInline(SourceMethods.COMPUTE_VALUES, prepares::submitComputation)
-        .addInline(SourceMethods.LIST_WRITE_RULES, prepares::submitWriteRuleQuery)
         .addInline(SourceMethods.LEASE_UPLOADED, prepares::recordLease)
         .addInline(SourceMethods.PREPARE_UPLOADED, prepares::submitUploaded);
+    previews.addRoutes(routes);
     transfers.addRoutes(routes);
 
     externalRows.addRoutes(routes);
@@ -300,6 +300,7 @@ public final class SourceNode implements AutoCloseable {
     follower.close();
 
     prepares.close();
+    previews.close();
     log.close();
     transport.close();
     subqueries.close();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -57,15 +58,26 @@ public record AmendmentRecord(
   /** Passes on the ledger's records whose number is at least firstNumber. */
   public static void scanLedger(
       OwnerWriter writer, long firstNumber, Predicate<AmendmentRecord> continuesAfter) {
-    for (List<LedgerEntry> page = writer.readRecords(formatNamePrefix(firstNumber));
-        !page.isEmpty();
-        page = writer.readRecords(page.getLast().name())) {
+    scanLedgerEntries(writer, firstNumber, (_, amendment) -> continuesAfter.test(amendment));
+  }
+
+  /** Like {@link #scanLedger}, with each record's entry. */
+  public static void scanLedgerEntries(
+      OwnerWriter writer,
+      long firstNumber,
+      BiPredicate<LedgerEntry, AmendmentRecord> continuesAfter) {
+    for (String afterName = formatNamePrefix(firstNumber); ; ) {
+      List<LedgerEntry> page = writer.readLedger(LedgerEntry.Range.ofRecordsAfter(afterName));
       for (LedgerEntry entry : page) {
         if (!continuesAfter.test(
-            read(new ByteReader(Base64.getDecoder().decode(entry.detail()))))) {
+            entry, read(new ByteReader(Base64.getDecoder().decode(entry.detail()))))) {
           return;
         }
       }
+      if (page.isEmpty()) {
+        return;
+      }
+      afterName = page.getLast().name();
     }
   }
 

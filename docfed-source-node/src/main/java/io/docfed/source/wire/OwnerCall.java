@@ -196,7 +196,7 @@ public sealed interface OwnerCall<R> {
    *     all. Each stands for its whole batch
    * @param keepsNewer whether to accept the database's amendments that the log lacks
    */
-  record Reconcile(Action action, List<Long> versions, boolean keepsNewer)
+  record Reconcile(Action action, List<Long> versions, boolean includesUnlisted, boolean keepsNewer)
       implements OwnerCall<Reconcile.Report> {
     /** What becomes of an amendment that the database lacks. */
     public enum Action {
@@ -205,10 +205,15 @@ public sealed interface OwnerCall<R> {
       DISCARD
     }
 
-    /** Describes what remains undecided: the amendments that the database and the log lack. */
-    public record Report(List<String> lostLines, List<String> newerLines) {
+    /**
+     * Describes what remains undecided: the amendments that the database and the log lack.
+     *
+     * @param isTruncated whether further amendments may be lost, after those of lostLines
+     */
+    public record Report(List<String> lostLines, boolean isTruncated, List<String> newerLines) {
       public void write(ByteWriter output) {
         Codecs.writeList(output, lostLines, (line, _) -> output.writeString(line));
+        output.writeBoolean(isTruncated);
         Codecs.writeList(output, newerLines, (line, _) -> output.writeString(line));
       }
     }
@@ -218,6 +223,7 @@ public sealed interface OwnerCall<R> {
       output.writeByte(7);
       output.writeByte(action.ordinal());
       Codecs.writeList(output, versions, (version, _) -> output.writeVarLong(version));
+      output.writeBoolean(includesUnlisted);
       output.writeBoolean(keepsNewer);
     }
 
@@ -225,6 +231,7 @@ public sealed interface OwnerCall<R> {
     public Report readResult(Schema schema, ByteReader input) {
       return new Report(
           Codecs.readList(input, ByteReader::readString),
+          input.readBoolean(),
           Codecs.readList(input, ByteReader::readString));
     }
   }
@@ -248,6 +255,7 @@ public sealed interface OwnerCall<R> {
           new Reconcile(
               Reconcile.Action.values()[input.readByte()],
               Codecs.readList(input, ByteReader::readVarLong),
+              input.readBoolean(),
               input.readBoolean());
       default -> throw new IllegalArgumentException("unknown tag " + tag + " of an OwnerCall");
     };

@@ -74,9 +74,11 @@ public final class ShardCluster implements AutoCloseable {
 
   /**
    * The federation in which the shard is split. The log has it, so that it also serves the
-   * children.
+   * children, and which has a second range without a node.
    */
   final Federation splitFederation;
+
+  static final long ADDED_RANGE_START = 1L << 40;
 
   final Topology topology;
   final Transport transport = new Transport(CREDENTIALS, 1);
@@ -91,14 +93,10 @@ public final class ShardCluster implements AutoCloseable {
     this.directory = directory;
     federation = new Federation(Orders.SCHEMA, List.of(Orders.createSource(replicaCount)));
     shard = federation.getShards().getFirst();
+    List<ShardRange> ranges = new ArrayList<>(ShardRange.splitShard(shard.source().ranges(), 0));
+    ranges.add(new ShardRange(ADDED_RANGE_START, 1, 1, null));
     splitFederation =
-        new Federation(
-            Orders.SCHEMA,
-            List.of(
-                shard
-                    .source()
-                    .withPlacement(
-                        ShardRange.splitShard(shard.source().ranges(), 0), replicaCount)));
+        new Federation(Orders.SCHEMA, List.of(shard.source().withPlacement(ranges, replicaCount)));
     log = InMemoryCommitLogs.create(splitFederation, clockMillis::get);
     List<Topology.Node> members = new ArrayList<>();
     for (int i = 0; i < replicaCount; i++) {

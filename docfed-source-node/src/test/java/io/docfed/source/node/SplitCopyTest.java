@@ -2,21 +2,30 @@ package io.docfed.source.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.LogHead;
+import io.docfed.commitlog.ShardChange;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.ShardLineage;
+import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.change.DocumentChange;
+import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.subquery.RowProjection;
 import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
+import io.docfed.model.value.Document;
 import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.client.ShardExport;
 import io.docfed.source.testing.Orders;
 import io.docfed.source.wire.SubqueryCodec;
 import io.docfed.storage.StoredObject;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,22 +73,14 @@ class SplitCopyTest {
   void backupOfTheParentFillsAChildDirectlyOrThroughTheRestoredParent() throws Exception {
     try (ShardCluster cluster = new ShardCluster(directory, 1)) {
       importStripes(cluster, "first", 0);
-      LogHead head = cluster.log.readHead(Deadline.createUnlimited());
-      StoredObject file = StoredObject.ofFile(directory.resolve("backup"));
-      try (ShardExport export =
-          ShardExport.open(
-              cluster.transport.connect(cluster.topology.getNode("shop-0")),
-              cluster.shard,
-              head.snapshot())) {
-        ShardBackup.write(file, cluster.shard, head.position(), export);
-      }
+      StoredObject file = writeBackup(cluster);
       cluster.amend(10);
       cluster.emptyDisk(0);
 
       ShardBackup.restore(
           file,
           Orders.SCHEMA,
-          cluster.splitFederation.getShards().getLast(),
+          cluster.splitFederation.getShards().get(1),
           directory.resolve("child-1"));
       try (SourceNode child = cluster.startChild(1)) {
         ShardCluster.waitUntil(child::isReady);
@@ -98,6 +99,50 @@ class SplitCopyTest {
                 child.getStorage().getShard().selectIds(findIds(cluster.nodes[0], snapshot)));
       }
     }
+  }
+
+  @Test
+  void childWithAnOldDiskReplaysTheDropOfAnIdThatALaterRangeHasTaken() throws Exception {
+    try (ShardCluster cluster = new ShardCluster(directory, 1)) {
+      Document document = cluster.orders.drawDocument(ShardCluster.ADDED_RANGE_START, 0);
+      cluster.importDocuments("large", List.of(document));
+      Source source = cluster.shard.source();
+      ShardBackup.restore(
+          writeBackup(cluster),
+          Orders.SCHEMA,
+          new Shard(
+              0,
+              source.withPlacement(ShardRange.splitShard(source.ranges(), 0), 1),
+              ShardLineage.getChild(0, 0)),
+          directory.resolve("child-0"));
+      DocumentChange drop =
+          new DocumentChange(document.id(), List.of(new RowChange(0, document.getHeader(), null)));
+      cluster.commitParts(
+          cluster.log.readHead(Deadline.createUnlimited()),
+          drop,
+          List.of(ChangePart.encode(new ShardChange(cluster.shard.getName(), drop))),
+          AmendmentInfo.Kind.DROP);
+
+      try (SourceNode child = cluster.startChild(0)) {
+        ShardCluster.waitUntil(
+            () -> child.isReady() || child.getStatus().reason().contains("belongs to shard"));
+        assertThat(child.isReady()).as(child.getStatus().reason()).isTrue();
+        assertThat(findIds(child, cluster.readSnapshot().number())).isEmpty();
+      }
+    }
+  }
+
+  private StoredObject writeBackup(ShardCluster cluster) throws IOException {
+    LogHead head = cluster.log.readHead(Deadline.createUnlimited());
+    StoredObject file = StoredObject.ofFile(directory.resolve("backup"));
+    try (ShardExport export =
+        ShardExport.open(
+            cluster.transport.connect(cluster.topology.getNode("shop-0")),
+            cluster.shard,
+            head.snapshot())) {
+      ShardBackup.write(file, cluster.shard, head.position(), export);
+    }
+    return file;
   }
 
   /** Imports one document into each of four stripes, above the ids that the cluster amends. */

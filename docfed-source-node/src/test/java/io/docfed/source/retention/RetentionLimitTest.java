@@ -22,6 +22,12 @@ class RetentionLimitTest {
   }
 
   @Test
+  void onlyReplicaThatDoesNotAnswerLetsNothingExpire() {
+    assertThat(RetentionLimit.computeForShard("port", Map.of("a", 0L), LastBackup.NONE))
+        .isEqualTo(new RetentionLimit(0, "node a is not ready, or is behind"));
+  }
+
+  @Test
   void backupAndOneReplicaMustHoldWhatExpires() {
     assertThat(RetentionLimit.computeForShard("port", Map.of("a", 90L, "b", 0L), BACKUP).number())
         .isEqualTo(50);

@@ -9,12 +9,14 @@ public sealed interface ChangeEvent {
    * An insert or an update. Omitted fields keep their values. An update of the key is a delete of
    * the old key, a delete of the new key, and then an upsert.
    *
+   * @param isInsert true only if no row had the key just before. An insert may also have false
    * @param includesItems whether the row is a whole header, and its transaction has an upsert for
    *     every item of the document
    */
-  record Upsert(RowKey key, CapturedRow row, boolean includesItems) implements ChangeEvent {
-    public Upsert(RowKey key, CapturedRow row) {
-      this(key, row, false);
+  record Upsert(RowKey key, CapturedRow row, boolean isInsert, boolean includesItems)
+      implements ChangeEvent {
+    public Upsert(RowKey key, CapturedRow row, boolean isInsert) {
+      this(key, row, isInsert, false);
     }
   }
 

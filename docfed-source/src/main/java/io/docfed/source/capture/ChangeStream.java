@@ -1,7 +1,6 @@
 package io.docfed.source.capture;
 
 import io.docfed.model.change.RowKey;
-import io.docfed.model.id.IdList;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * of its current rows. For one thread. Any method may throw {@link ContinuityException}, and the
  * stream is unusable after any exception.
  */
-public interface ChangeStream extends AutoCloseable {
+public interface ChangeStream extends TableReader {
   /** Returns the next event, or null if none arrives within the timeout. */
   @Nullable ChangeEvent pollEvent(Duration timeout);
 
@@ -35,12 +34,6 @@ public interface ChangeStream extends AutoCloseable {
   void acknowledge(byte[] position);
 
   /**
-   * Reads the next range of rows in a short transaction, and returns false after the last. All
-   * ranges together contain each row that has no event during the scan, and may repeat others.
-   */
-  boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer);
-
-  /**
    * Like {@link #scanNextRange}, but may read a range for each consumer, on a thread of its own.
    * Every call has the same consumers.
    */
@@ -48,11 +41,8 @@ public interface ChangeStream extends AutoCloseable {
     return scanNextRange(consumers.getFirst());
   }
 
-  /** Reads the current rows of some documents in one fragment. */
-  void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer);
-
   /**
-   * Like {@link OwnerWriter#readLedger}, on the server of this stream's reads. Called only for a
+   * Like {@link OwnerWriter#readLedger()}, on the server of this stream's reads. Called only for a
    * source that has had {@code amendments: true}.
    */
   default List<LedgerEntry> readLedger() {
@@ -64,7 +54,4 @@ public interface ChangeStream extends AutoCloseable {
    * that it retains for it. Called every two seconds.
    */
   long checkRetainedBytes();
-
-  @Override
-  void close();
 }

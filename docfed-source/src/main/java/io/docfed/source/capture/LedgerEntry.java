@@ -9,10 +9,18 @@ package io.docfed.source.capture;
  */
 public record LedgerEntry(String name, String detail) {
   /**
-   * Begins the name of a <i>record</i>, which is permanent and is read only in pages. The names of
-   * all other entries sort before it.
+   * Begins the name of a <i>record</i>, which stays until a backup has its amendment, and is read
+   * only in pages. The names of all other entries sort before it.
    */
   public static final String RECORD_PREFIX = "r";
 
-  public static final int RECORDS_PER_PAGE = 5000;
+  /** The first maxCount entries whose names lie between two exclusive bounds, in their order. */
+  public record Range(String afterName, String beforeName, int maxCount) {
+    public static final Range WITHOUT_RECORDS = new Range("", RECORD_PREFIX, Integer.MAX_VALUE);
+    private static final int RECORDS_PER_PAGE = 5000;
+
+    public static Range ofRecordsAfter(String name) {
+      return new Range(name, "s", RECORDS_PER_PAGE);
+    }
+  }
 }

@@ -3,6 +3,7 @@ package io.docfed.source.capture;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The database of a live source. Methods throw a {@link DocfedException} with SOURCE_UNREACHABLE if
@@ -33,6 +34,14 @@ public interface OwnerDatabase {
    * @throws ContinuityException here or from the stream, before it delivers any event
    */
   ChangeStream resumeStream(long clusterId, byte[] position, Deadline lifetime);
+
+  /**
+   * Connects for a comparison with the mirror, or returns empty if no row can change without an
+   * event or a discontinuity. The reader's scan begins with the header, if the source has one.
+   */
+  default Optional<TableReader> openVerificationReader(Deadline lifetime) {
+    return Optional.empty();
+  }
 
   /**
    * Opens no connection yet. Called only for a source with {@code amendments: true}, which {@link

@@ -48,14 +48,13 @@ public interface OwnerWriter extends AutoCloseable {
   /** Commits or rolls back a prepared transaction, unless the database has none with the name. */
   void finishPrepared(String name, boolean commits);
 
-  /**
-   * Returns the committed entries of all clusters at one moment, without the records, or none if
-   * the table is absent.
-   */
-  List<LedgerEntry> readLedger();
+  /** Returns committed entries of all clusters at one moment, or none if the table is absent. */
+  List<LedgerEntry> readLedger(LedgerEntry.Range range);
 
-  /** Returns the next page of {@linkplain LedgerEntry#RECORD_PREFIX records}, ordered by name. */
-  List<LedgerEntry> readRecords(String afterName);
+  /** Returns all entries except the {@linkplain LedgerEntry#RECORD_PREFIX records}. */
+  default List<LedgerEntry> readLedger() {
+    return readLedger(LedgerEntry.Range.WITHOUT_RECORDS);
+  }
 
   /**
    * Creates the ledger's table if it is absent, and commits {@link Transaction#tryUpdateLedger}

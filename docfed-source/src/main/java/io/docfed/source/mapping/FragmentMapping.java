@@ -59,8 +59,9 @@ public record FragmentMapping(
       } else if (!supportsJoins) {
         throw entry.createError(
             "join",
-            "needs a PostgreSQL source with read_only: true or mode: live. Any other source finds a document's"
-                + " items, to write or to follow them, by a column that holds the identity");
+            "needs a PostgreSQL source with read_only: true or mode: live, or a MySQL source. Any other source finds a document's"
+                + " items, to write or to follow them, by a column that holds the identity; the replicas of a managed one"
+                + " would also draw different surrogate keys. Change the mode, or take the surrogate key as the identity");
       } else if (fragments.isEmpty() || !fragments.getFirst().getFragment().isHeader()) {
         throw entry.createError("join", "needs a collection whose source also holds the header");
       } else {

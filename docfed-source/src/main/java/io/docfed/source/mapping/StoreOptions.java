@@ -98,6 +98,18 @@ public final class StoreOptions {
     return findString(key).orElseThrow(() -> createError(key, "is required"));
   }
 
+  /** Returns an empty list if the key is absent. */
+  public List<String> getStringList(String key) {
+    Object value = values.get(key);
+    if (value == null) {
+      return List.of();
+    }
+    if (value instanceof List<?> list && list.stream().allMatch(String.class::isInstance)) {
+      return list.stream().map(String.class::cast).toList();
+    }
+    throw createError(key, "expected a list of names");
+  }
+
   /** Returns all entries, each of which must be a single value. */
   public Map<String, String> toStringMap() {
     return Maps.toMap(listKeys(), this::getString);

@@ -117,9 +117,12 @@ public interface StoreProvider {
    */
   default void releaseDatabase(Schema schema, Shard shard) {}
 
-  /** Returns whether {@link #releaseDatabase} fails, and changes nothing, while a store is open. */
-  default boolean detectsOpenStores() {
-    return false;
+  /** Like {@link #releaseDatabase}, but fails, and changes nothing, while a store is open. */
+  default void releaseClosedDatabase(Schema schema, Shard shard) {
+    throw new DocfedException(
+        ErrorCode.INVALID_REQUEST,
+        "source %s has the store type %s, which has no database to release"
+            .formatted(shard.source(), type()));
   }
 
   /** Returns, by fragment index, the unmapped columns without which no row can be inserted. */

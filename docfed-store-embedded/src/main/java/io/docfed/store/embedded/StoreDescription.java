@@ -99,7 +99,7 @@ final class StoreDescription {
   private static boolean canRead(String configured, String stored, boolean comparesNames) {
     String ignored = "(?<= DECIMAL\\()\\d+" + (comparesNames ? "" : "|^\\S+");
     String expected = stored.replaceAll(ignored, "");
-    return Stream.of(expected, expected.replace(" INTEGER ", " BIGINT "))
+    return Stream.of(expected, expected.replaceFirst(" INTEGER\\b", " BIGINT"))
         .flatMap(type -> Stream.of(type, type.replace(REQUIRED_SUFFIX, NULLABLE_SUFFIX)))
         .anyMatch(configured.replaceAll(ignored, "")::equals);
   }

@@ -12,11 +12,13 @@ import com.google.common.io.MoreFiles;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Capabilities;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
+import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.schema.DataType;
@@ -54,6 +56,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Covers what the conformance suite cannot see: files, damage and changed configurations. */
@@ -364,6 +367,25 @@ class EmbeddedStoreTest {
     Schema textIds = removeLastFields(TestCatalog.createSchema(DataType.VARCHAR), Set.of("score"));
     assertThatThrownBy(() -> openStore(textIds, createPlainSource(textIds)))
         .hasMessageContaining("the identity type is stored as BIGINT");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {"INTEGER; BIGINT", "INTEGER[]; BIGINT[]", "DECIMAL(6,2)[]; DECIMAL(8,2)[]"})
+  void opensUnderEveryWiderType(String storedType, String widerType) {
+    for (String type : List.of(storedType, widerType + "?")) {
+      Federation federation =
+          FederationLoader.parse(
+              """
+              document: orders
+              identity: {id: BIGINT}
+              fields: {size: "%s"}
+              sources: {shop: {view: "SELECT * FROM orders"}}
+              """
+                  .formatted(type));
+      openStore(federation.getSchema(), federation.getSources().getFirst()).close();
+    }
   }
 
   private static Source createPlainSource(Schema held) {

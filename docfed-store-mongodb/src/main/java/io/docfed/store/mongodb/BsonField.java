@@ -210,6 +210,7 @@ public record BsonField(FieldMapping mapping, Type type) {
   private @Nullable Object toExternalValue(BsonValue value) {
     return switch (value) {
       case BsonNull _ -> null;
+      case MalformedString _ -> throw mapping.createValueError(getPath() + " is not UTF-8");
       case BsonValue _ when type == Type.JSON -> BsonJson.formatJson(value, mapping);
       case BsonArray elements when type == Type.ARRAY ->
           StoredArrays.<BsonValue>convertAll(elements, createElementField()::toExternalValue);

@@ -38,6 +38,7 @@ final class BsonJson {
   private static Object toNode(BsonValue value) {
     return switch (value) {
       case BsonNull _ -> JsonbValue.Null.INSTANCE;
+      case MalformedString _ -> throw new IllegalArgumentException("a string is not UTF-8");
       case BsonString text -> text.getValue();
       case BsonBoolean flag -> flag.getValue();
       case BsonInt32 _, BsonInt64 _ -> BigDecimal.valueOf(value.asNumber().longValue());

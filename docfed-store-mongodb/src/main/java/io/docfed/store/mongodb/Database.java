@@ -112,6 +112,10 @@ public final class Database implements AutoCloseable {
   private final MongoDatabase database;
 
   public Database(Source source) {
+    this(source, "");
+  }
+
+  private Database(Source source, String applicationSuffix) {
     this.source = source;
     StoreOptions options = StoreOptions.of(source);
     Optional<String> password = options.findSecret("password");
@@ -125,7 +129,7 @@ public final class Database implements AutoCloseable {
     MongoClientSettings.Builder settings =
         MongoClientSettings.builder()
             .applyConnectionString(url)
-            .applicationName(applicationName)
+            .applicationName(applicationName + applicationSuffix)
             .readPreference(ReadPreference.primary())
             .readConcern(source.readOnly() ? ReadConcern.DEFAULT : ReadConcern.LOCAL)
             .writeConcern(WriteConcern.MAJORITY.withJournal(true))
@@ -142,8 +146,26 @@ public final class Database implements AutoCloseable {
                     cluster
                         .serverSelectionTimeout(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                         .addClusterListener(gate));
+    // A managed source's stored checksums cover the text as the driver's own codec reads it.
+    if (source.readOnly()) {
+      settings.codecRegistry(MalformedString.CODECS);
+    }
     client = MongoClients.create(settings.build());
     database = client.getDatabase(name);
+  }
+
+  /** Returns a client that {@link #hasClientOfSource} does not count. */
+  static Database openObserver(Source source) {
+    return new Database(source, "-observer");
+  }
+
+  /** An open managed store keeps a connection to the primary, on which it polls for changes. */
+  boolean hasClientOfSource() {
+    List<Bson> pipeline =
+        List.of(
+            BsonDocument.parse("{$currentOp: {idleConnections: true, idleSessions: false}}"),
+            Aggregates.match(Filters.eq("appName", applicationName)));
+    return client.getDatabase("admin").aggregate(pipeline).first() != null;
   }
 
   public Source getSource() {

@@ -271,7 +271,7 @@ final class ManagedSetup {
 
   /**
    * The new validator holds the owner's as its second conjunct, and the owner's changed settings in
-   * its $comment. {@link #removeGuard} and the script in docs/mongodb.md restore them from there.
+   * its $comment. {@link #removeGuard} restores them from there.
    */
   private static void installGuard(Database database, String name) {
     BsonDocument options =

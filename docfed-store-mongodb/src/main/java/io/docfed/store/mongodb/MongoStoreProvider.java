@@ -1,6 +1,7 @@
 package io.docfed.store.mongodb;
 
 import com.mongodb.client.model.Filters;
+import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.schema.Schema;
@@ -8,6 +9,7 @@ import io.docfed.source.mapping.Remapping;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens stores of the type {@code mongodb}. They keep nothing in the node's directory. */
 public final class MongoStoreProvider implements StoreProvider {
+  private static final Duration DISCONNECT_TIMEOUT = Duration.ofSeconds(1);
+
   @Override
   public String type() {
     return "mongodb";
@@ -100,9 +104,23 @@ public final class MongoStoreProvider implements StoreProvider {
 
   @Override
   public void releaseDatabase(Schema schema, Shard shard) {
+    List<MappedFragment> fragments = MappedFragment.readAll(schema, shard.source());
     try (Database database = new Database(shard.source())) {
-      database.run(() -> SideCollectionReset.release(database));
+      database.run(() -> SideCollectionReset.release(database, fragments));
     }
+  }
+
+  @Override
+  public void releaseClosedDatabase(Schema schema, Shard shard) {
+    try (Database database = Database.openObserver(shard.source())) {
+      // The server notices a closed connection a moment later.
+      Deadline.after(DISCONNECT_TIMEOUT)
+          .pollUntil(() -> !database.call(database::hasClientOfSource));
+      if (database.call(database::hasClientOfSource)) {
+        throw database.createError("a node is still connected to its database; stop it first");
+      }
+    }
+    releaseDatabase(schema, shard);
   }
 
   @Override

@@ -28,9 +28,14 @@ final class SideCollectionReset {
   }
 
   /** Also removes the guards and the journal. */
-  static void release(Database database) {
+  static void release(Database database, List<MappedFragment> fragments) {
+    SideCollections side = new SideCollections(database.getSource());
     deleteState(database, List.of(), Map.of());
-    database.getCollection(new SideCollections(database.getSource()).getJournalName()).drop();
+    // The state of an earlier release does not list its guarded collections.
+    fragments.forEach(
+        fragment ->
+            UnmappedCollections.releaseCollection(database, side, fragment.collectionName()));
+    database.getCollection(side.getJournalName()).drop();
   }
 
   private static void deleteState(

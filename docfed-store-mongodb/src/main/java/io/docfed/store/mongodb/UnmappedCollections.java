@@ -40,17 +40,20 @@ final class UnmappedCollections {
     for (BsonValue value : state.getArray(SideCollections.GUARDED_COLLECTIONS, new BsonArray())) {
       String name = value.asString().getValue();
       if (!mappedNames.contains(name)) {
-        if (!isGuardedByOtherSource(database, side, name)) {
-          LOG.info(
-              "Source {} releases the collection {}, which it no longer maps", side.source(), name);
-          ManagedSetup.removeGuard(database, name);
-        }
+        releaseCollection(database, side, name);
         states.updateOne(
             Filters.empty(),
             Updates.combine(
                 Updates.pull(SideCollections.GUARDED_COLLECTIONS, name),
                 Updates.unset(SideCollections.getGuardTimeProperty(name))));
       }
+    }
+  }
+
+  static void releaseCollection(Database database, SideCollections side, String name) {
+    if (!isGuardedByOtherSource(database, side, name)) {
+      LOG.info("Source {} releases the collection {}", side.source(), name);
+      ManagedSetup.removeGuard(database, name);
     }
   }
 

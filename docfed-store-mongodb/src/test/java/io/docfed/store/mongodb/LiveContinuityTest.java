@@ -53,6 +53,15 @@ class LiveContinuityTest {
   }
 
   @Test
+  void resynchronizesUpToTheLargestPossibleObjectId() {
+    try (LiveOrders source = LiveOrders.loadFlat(MongoServer.getShared())) {
+      source.insert("orders", "{_id: {$maxKey: 1}, id: 3}, {_id: {$minKey: 1}, id: 4}");
+      source.load();
+      assertThat(source.readMirror()).containsExactly("1|10", "1|1|5", "2|20", "3|null", "4|null");
+    }
+  }
+
+  @Test
   void continuesAfterDdlThatChangesNoRow() {
     try (LiveOrders source = LiveOrders.loadFlat(MongoServer.getShared())) {
       source.createCollection("other");

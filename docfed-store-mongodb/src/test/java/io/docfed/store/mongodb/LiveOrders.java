@@ -55,8 +55,12 @@ final class LiveOrders extends HeapMirror {
         sources:
           shop: {view: 'SELECT *, items FROM orders', mode: live, %s store: {type: mongodb, options: {url: '%s', %s}}}
         """
-            .formatted(sourceOptions, server.getStoreUrl(owner.getName()), storeOptions),
+            .formatted(sourceOptions, getStoreUrl(), storeOptions),
         "shop");
+  }
+
+  String getStoreUrl() {
+    return server.getStoreUrl(owner.getName());
   }
 
   MongoCollection<BsonDocument> getCollection(String name) {

@@ -3,6 +3,7 @@ package io.docfed.store.mongodb;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
@@ -14,6 +15,7 @@ import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +27,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonObjectId;
 import org.bson.BsonString;
+import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -206,6 +209,47 @@ class LiveStreamTest {
     source.close();
     while (admin.aggregate(listCursors).first() != null) {
       Thread.sleep(50);
+    }
+  }
+
+  /** Returns the document with each {@code ~} replaced by a byte that is not UTF-8. */
+  private static RawBsonDocument createMalformedDocument(String json, int malformedByte) {
+    ByteBuffer buffer = RawBsonDocument.parse(json).getByteBuffer().asNIO();
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.get(bytes);
+    for (int index = Integer.BYTES; index < bytes.length; index++) {
+      bytes[index] = bytes[index] == '~' ? (byte) malformedByte : bytes[index];
+    }
+    return new RawBsonDocument(bytes);
+  }
+
+  @Test
+  void textThatIsNotUtf8IsInvalidAndNoIdEndsAScanEarly() {
+    try (LiveOrders source = new LiveOrders(server, "")) {
+      source.setSource(
+          """
+          document: orders
+          identity: {id: VARCHAR}
+          fields: {note: 'VARCHAR?'}
+          sources:
+            shop: {view: 'SELECT * FROM orders', mode: live, store: {type: mongodb, options: {url: '%s'}}}
+          """
+              .formatted(source.getStoreUrl()),
+          "shop");
+      source.createCollection("orders");
+      source.runCommands(LiveOrders.ORDER_INDEX);
+      MongoCollection<BsonDocument> orders = source.getCollection("orders");
+      orders.insertOne(createMalformedDocument("{_id: 'a~', id: 'a~'}", 0xE4));
+      orders.insertOne(createMalformedDocument("{_id: 'a~', id: 'a~'}", 0xF6));
+      orders.insertOne(BsonDocument.parse("{_id: 'A', id: 'b', note: '\uFFFD'}"));
+      source.load();
+      assertThat(source.readMirror()).containsExactly("invalid|null", "invalid|null", "b|\uFFFD");
+
+      orders.insertOne(createMalformedDocument("{_id: {$maxKey: 1}, id: 'c', note: '~'}", 0xE4));
+      assertThat(source.readMirror()).hasSize(4).endsWith("c|invalid");
+      assertThat(source.getDatabase().checkPrerequisites(true))
+          .hasSize(3)
+          .anyMatch(line -> line.contains("note is not UTF-8"));
     }
   }
 

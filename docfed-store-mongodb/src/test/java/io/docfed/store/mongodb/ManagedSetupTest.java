@@ -52,24 +52,30 @@ class ManagedSetupTest extends PaymentsFixture {
     }
   }
 
-  /** Sends the command of the script in docs/mongodb.md, "Releasing a database". */
   @Test
   void releaseRestoresOriginalValidation() {
     database.runCommand(
         BsonDocument.parse(
             "{create: 'payments', validator: {$and: [{amount: {$gt: 0}}]}, validationLevel: 'moderate', validationAction: 'warn'}"));
     BsonDocument originalOptions = readCollectionOptions();
+    Runnable release =
+        () ->
+            new MongoStoreProvider()
+                .releaseClosedDatabase(
+                    createSchema(DataType.BIGINT),
+                    server.createShard(createSource(false), database, createOptions(Map.of())));
     openStore(false).close();
-    openStore(false).close();
+    try (Store store = openStore(false)) {
+      assertFails(release, ErrorCode.SOURCE_ERROR, "still connected");
+      store.checkConnection();
+      assertThat(readCollectionOptions()).isNotEqualTo(originalOptions);
+    }
 
-    BsonDocument validator = readCollectionOptions().getDocument("validator");
-    BsonDocument command =
-        BsonDocument.parse("{collMod: 'payments'}")
-            .append("validator", validator.getArray("$and").get(1));
-    command.putAll(validator.getDocument("$comment", new BsonDocument()));
-    database.runCommand(command);
+    release.run();
+    release.run();
 
     assertThat(readCollectionOptions()).isEqualTo(originalOptions);
+    assertThat(database.listCollectionNames()).containsExactly("payments");
   }
 
   private BsonDocument readCollectionOptions() {

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
+import io.docfed.model.change.RowKey;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.RowMapper;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
@@ -16,6 +18,7 @@ import io.docfed.store.mysql.catalog.Table;
 import io.docfed.store.mysql.protocol.SqlText;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,22 +26,29 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The table of one fragment.
  *
- * @param columns in the order of {@link RowMapper#listColumns}
+ * @param columns in the order of {@link RowMapper#listColumns}. With a join, the first refers to
+ *     the header, and the mapper expects the header's identity in its place
  */
 public record MappedTable(
-    FragmentMapping mapping, Table definition, List<Column> columns, RowMapper<byte[]> mapper) {
+    FragmentMapping mapping,
+    Table definition,
+    List<Column> columns,
+    RowMapper<byte[]> mapper,
+    @Nullable HeaderJoin join) {
 
   /** Returns null after it has added each field that the table cannot hold to problems. */
   public static @Nullable MappedTable bind(
       MysqlDatabase database,
       FragmentMapping mapping,
       Table definition,
+      @Nullable HeaderJoin join,
       CharacterSets characterSets,
       List<String> problems)
       throws IOException {
@@ -47,7 +57,10 @@ public record MappedTable(
     Map<FieldMapping, ColumnDecoder> decoders = new HashMap<>();
     for (FieldMapping field : fields) {
       try {
-        Column column = definition.findColumn(field.getName());
+        Column column =
+            join != null && field.equals(mapping.identity())
+                ? join.header().columns().getFirst()
+                : definition.findColumn(field.getName());
         if (column == null) {
           throw field.createError(
               "%s has no column %s".formatted(definition.name(), field.getName()));
@@ -55,7 +68,7 @@ public record MappedTable(
         decoders.put(
             field,
             ColumnDecoder.create(field, column, characterSets, database.readsZeroDatesAsNull()));
-        columns.add(column);
+        columns.add(join != null && field.equals(mapping.identity()) ? join.reference() : column);
       } catch (DocfedException e) {
         problems.add(e.getMessage());
       }
@@ -69,7 +82,8 @@ public record MappedTable(
             new RowMapper<>(
                 mapping,
                 field -> Objects.requireNonNull(decoders.get(field)),
-                cell -> new String(cell, ISO_8859_1)));
+                cell -> new String(cell, ISO_8859_1)),
+            join);
   }
 
   public int getFragmentIndex() {
@@ -96,11 +110,23 @@ public record MappedTable(
                 index -> !index.columnNames().getFirst().equals(keyNames.getFirst())));
   }
 
-  /** Returns the query for the cells of all rows. */
+  /** Returns the query for the cells of all rows. With a join, the identity follows them. */
   public String formatSelect() {
+    String identity = join == null ? "" : ", " + join.selectIdentity(definition.name());
     return columns.stream()
         .map(Column::formatSelection)
-        .collect(Collectors.joining(", ", "SELECT ", " FROM " + definition.name()));
+        .collect(Collectors.joining(", ", "SELECT ", identity + " FROM " + definition.name()));
+  }
+
+  /** Passes a row of {@link #formatSelect} to the consumer, unless its join finds no header. */
+  public void deliverSelectedRow(byte[][] cells, BiConsumer<RowKey, CapturedRow> consumer) {
+    if (join == null) {
+      mapper.deliverRow(cells, consumer);
+    } else if (cells[columns.size()] != null) {
+      byte[][] row = Arrays.copyOf(cells, columns.size());
+      row[0] = cells[columns.size()];
+      mapper.deliverRow(row, consumer);
+    }
   }
 
   /**
@@ -108,6 +134,9 @@ public record MappedTable(
    * too.
    */
   public String matchIds(IdList ids) {
+    if (join != null) {
+      return join.matchIds(ids);
+    }
     Column column = columns.getFirst();
     StringJoiner literals =
         new StringJoiner(", ", column.getSqlName() + " IN (", ")").setEmptyValue("FALSE");

@@ -26,11 +26,11 @@ public record MysqlDatabase(
   public static final String TYPE = "mysql";
 
   /**
-   * Too many connections, of the server or the account, a shutdown, a killed query or session, and
-   * an offline server.
+   * Too many connections, of the server or the account, a shutdown, a killed query or session, an
+   * offline server, and a session that has been idle for too long.
    */
   private static final Set<Integer> TRANSIENT_ERRORS =
-      Set.of(1040, 1203, 1226, 1053, 1317, 1927, 3032);
+      Set.of(1040, 1203, 1226, 1053, 1317, 1927, 3032, 3169, 4031);
 
   public static MysqlDatabase read(Schema schema, Source liveSource) {
     Source source = LiveSources.toDatabaseSource(liveSource);
@@ -59,7 +59,18 @@ public record MysqlDatabase(
         source,
         endpoint,
         options.getBoolean("zero_dates_as_null", false),
-        FragmentMapping.readAll(schema, source));
+        readMappings(schema, source, liveSource.hasPreparedWrites()));
+  }
+
+  private static List<FragmentMapping> readMappings(
+      Schema schema, Source source, boolean allowsAmendments) {
+    List<FragmentMapping> mappings = FragmentMapping.readAll(schema, source, true);
+    if (allowsAmendments && mappings.stream().anyMatch(mapping -> !mapping.join().isEmpty())) {
+      throw StoreOptions.of(source)
+          .createError(
+              "mapping", "has a join, with which a MySQL source cannot have amendments: true");
+    }
+    return mappings;
   }
 
   /**

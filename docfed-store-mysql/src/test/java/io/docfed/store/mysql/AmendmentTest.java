@@ -119,7 +119,8 @@ class AmendmentTest {
     assertThat(writer.tryUpdateLedger(List.of(new LedgerEntry("other", "")), List.of())).isTrue();
     LedgerEntry record = new LedgerEntry(LedgerEntry.RECORD_PREFIX + "1", "");
     assertThat(writer.tryUpdateLedger(List.of(), List.of(record))).isTrue();
-    assertThat(writer.readRecords(LedgerEntry.RECORD_PREFIX)).containsExactly(record);
+    assertThat(writer.readLedger(LedgerEntry.Range.ofRecordsAfter(LedgerEntry.RECORD_PREFIX)))
+        .containsExactly(record);
     source.resume();
     // The first writer stays silent, like a paused node.
     try (OwnerWriter successor = source.getDatabase().openWriter()) {
@@ -165,6 +166,17 @@ class AmendmentTest {
     source.execute("UPDATE orders SET amount = 10, clerk = 'far' WHERE id = 1");
     assertRefusal(() -> prepareUpdate("c"), ErrorCode.INVALID_REQUEST, "other documents");
     source.assertMirrorEqualsOrders();
+  }
+
+  @Test
+  void reportsASignalAsARefusalAndAnIdleTimeoutAsAnOutage() throws Exception {
+    openOrders(
+        "CREATE TRIGGER t BEFORE UPDATE ON orders FOR EACH ROW SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 30001, MESSAGE_TEXT = 'frozen'");
+    assertRefusal(() -> prepareUpdate("a"), ErrorCode.INVALID_REQUEST, "frozen");
+    // The server sends this number when it closes an idle session.
+    source.execute(
+        "DROP TRIGGER t; CREATE TRIGGER t BEFORE UPDATE ON orders FOR EACH ROW SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 4031, MESSAGE_TEXT = 'inactivity'");
+    assertRefusal(() -> prepareUpdate("b"), ErrorCode.SOURCE_UNREACHABLE, "inactivity");
   }
 
   @Test
@@ -250,6 +262,16 @@ class AmendmentTest {
     source.assertMirrorEqualsOrders();
   }
 
+  @Test
+  void listsTheUnmappedReferencesOfMappedRowsThatADeleteWouldClear() throws Exception {
+    openOrders(
+        """
+        ALTER TABLE items ADD replaces bigint, ADD FOREIGN KEY (replaces) REFERENCES orders (id) ON DELETE SET NULL;
+        UPDATE items SET replaces = 1 WHERE number = 1""");
+    source.execute("GRANT REFERENCES ON *.* TO " + source.databaseName);
+    assertThat(listAffectedData()).contains("rows of items 1", "items.replaces 1");
+  }
+
   private List<String> listAffectedData() {
     writer.reset();
     try (OwnerWriter.Transaction transaction = writer.beginTransaction(ID)) {
@@ -289,7 +311,17 @@ class AmendmentTest {
       {"timestamp NULL", "TIMESTAMP", "2030-01-01T00:00:00Z", "1960-01-01T00:00:00Z"},
       {"time(1)", "VARCHAR", "-100:00:00.5", "1:00:00"},
       {"json CHECK (json_length(v17) = 2)", "JSON", "{\"a\": [1, 2.5], \"b\": \"é\"}", "[]"},
-      {"boolean CHECK (v18 = 1)", "BOOLEAN", "true", "false"}
+      {"boolean CHECK (v18 = 1)", "BOOLEAN", "true", "false"},
+      {"double(10,2)", "DECIMAL(10,3)", "1.14", "1.145"},
+      {"float(12,2)", "DOUBLE", "1234567.88", "1234567.9"},
+      {"tinytext CHARACTER SET utf16", "VARCHAR", "é".repeat(126) + " ", "é".repeat(127) + " "},
+      {"varchar(2)", "VARCHAR", "a\n", "ab\n"},
+      // MariaDB stores the text.
+      product == Product.MARIADB
+          ? new String[] {"json CHECK (v23 <> '1')", "JSON", "[12345678901234567890123]", "1"}
+          : new String[] {
+            "json", "JSON", "[18446744073709551615, 0.1]", "{\"n\": [12345678901234567890123]}"
+          }
     };
     StringBuilder columns = new StringBuilder("CREATE TABLE orders (id int PRIMARY KEY");
     StringBuilder fields = new StringBuilder("identity: {id: BIGINT}, fields: {");

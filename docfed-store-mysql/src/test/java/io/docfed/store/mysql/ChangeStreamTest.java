@@ -3,9 +3,11 @@ package io.docfed.store.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.TableReader;
 import io.docfed.store.mysql.TestServer.Product;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.ServerException;
@@ -51,6 +53,7 @@ class ChangeStreamTest {
               "ANALYZE TABLE orders; CREATE TABLE copy AS SELECT * FROM orders; DROP TABLE copy",
               "CREATE TRIGGER t AFTER UPDATE ON orders FOR EACH ROW DELETE FROM items WHERE id = NEW.id; UPDATE orders SET amount = 1 WHERE id = 1",
               "CREATE TEMPORARY TABLE orders (a int); TRUNCATE orders",
+              "CREATE TABLE kinds (`select` enum('a\\'', 'select') COMMENT \"select\", n int /* values */) PARTITION BY RANGE (n) (PARTITION p VALUES LESS THAN (5))",
               "/* nightly */ truncate table `items`; INSERT INTO items VALUES (2, 2, 2)",
               "CREATE DATABASE other; CREATE TABLE other.orders (a text); USE other; INSERT INTO orders VALUES ('a'); TRUNCATE orders; DROP DATABASE other")) {
         source.execute(statements);
@@ -154,6 +157,47 @@ class ChangeStreamTest {
       source.execute("SET sql_log_bin = 0; ALTER TABLE items MODIFY quantity int unsigned");
       assertThatThrownBy(source.getStream()::checkRetainedBytes)
           .isInstanceOf(ContinuityException.class);
+    }
+  }
+
+  @Test
+  void resynchronizesAfterAWritingStatementThatBeginsLikeAHarmlessOne() {
+    try (TestSource source =
+        TestSource.loadOrders(
+            server,
+            "SET GLOBAL log_bin_trust_function_creators = 1; CREATE FUNCTION f() RETURNS int BEGIN UPDATE orders SET amount = amount + 1; RETURN 1; END")) {
+      String update = " UPDATE orders SET amount = amount + 1";
+      // MySQL refuses a function that writes during CREATE TABLE.
+      List<String> statements =
+          server.isMariaDb()
+              ? List.of(
+                  "/*m! GRANT */" + update,
+                  "ANALYZE" + update,
+                  "CREATE TABLE a (c int COMMENT '\\'') ENGINE=InnoDB/*!50000SELECT f() n */",
+                  "SET sql_mode = NO_BACKSLASH_ESCAPES; CREATE TABLE b (c int COMMENT '\\') SELECT f() AS 'n'",
+                  "CREATE TABLE c AS VALUES (f())")
+              : List.of("/*M!100000 GRANT */" + update);
+      for (String statement : statements) {
+        source.execute("SET binlog_format = STATEMENT; " + statement);
+        source.assertDiscontinuity("binlog_format");
+        source.assertMirrorEqualsOrders();
+      }
+    }
+  }
+
+  @Test
+  void verificationReadsRowsThatTheLogLacks() {
+    try (TestSource source = TestSource.loadOrders(server, "");
+        TableReader reader =
+            source.getDatabase().openVerificationReader(Deadline.createUnlimited()).orElseThrow()) {
+      source.execute("SET sql_log_bin = 0; UPDATE orders SET amount = 11 WHERE id = 1");
+      assertThat(source.readMirror()).contains("1|10");
+      List<String> lines = new ArrayList<>();
+      reader.readRows(
+          0, IdList.of(DocumentId.of(1)), (key, row) -> lines.add(source.formatRow(key, row)));
+      assertThat(reader.scanNextRange((key, row) -> lines.add(source.formatRow(key, row))))
+          .isTrue();
+      assertThat(lines).containsExactly("1|11", "1|11", "2|20");
     }
   }
 

@@ -80,7 +80,9 @@ class ColumnTypeTest {
         "-12345678901234567890123456789012345.000000001234567890123456789012");
     assertValues("float", "DOUBLE", "", "0.1", "16777215 -> 1.6777215E7", "1.2345678");
     assertValues("float(7,2)", "DECIMAL(7,2)", "", "19.99");
-    assertValues("double(9,2)", "DOUBLE", "", "19.99");
+    assertValues("double(9,2)", "DOUBLE", "", "19.99", "1.14", "-0.07");
+    assertValues("double(10,2)", "DECIMAL(10,2)", "", "1.14", "-0.07");
+    assertValues("float(12,2)", "DECIMAL(12,2)", "", "1234567.88", "1234567.62");
     assertValues(
         "double", "DOUBLE", "", "0.30000000000000004", "-1.7976931348623157E308", "4.9E-324");
   }
@@ -145,7 +147,8 @@ class ColumnTypeTest {
         "varchar(300) CHARACTER SET latin1", "VARCHAR", "", "'€é?' -> €é?", "X'81' -> \u0081");
     assertValues(
         "varchar(9) CHARACTER SET cp1251", "VARCHAR", "", "'Жук' -> Жук", "X'98' -> invalid");
-    assertValues("tinytext CHARACTER SET utf32", "VARCHAR", "", "'😀' -> 😀");
+    assertValues(
+        "tinytext CHARACTER SET utf32", "VARCHAR", "", "'😀' -> 😀", "'\uFEFFa' -> \uFEFFa");
     assertValues("mediumtext", "VARCHAR", "", "repeat('é', 40000) -> " + "é".repeat(40000));
     assertValues("longtext", "VARCHAR", "", "repeat('x', 17000000) -> invalid");
     assertValues(

@@ -88,6 +88,20 @@ class PrerequisitesTest {
     }
   }
 
+  @Test
+  void refusesASystemVersionedTableThatCascadesToAMappedOne() throws Exception {
+    try (TestSource source =
+        new TestSource(
+            TestServer.getShared(Product.MARIADB),
+            TestSource.ORDER_TABLES
+                + "CREATE TABLE rates (amount bigint PRIMARY KEY) WITH SYSTEM VERSIONING; INSERT INTO rates VALUES (10), (20);"
+                + "ALTER TABLE orders ADD FOREIGN KEY (amount) REFERENCES rates (amount) ON DELETE CASCADE",
+            TestSource.ORDER_SCHEMA,
+            "")) {
+      assertThatThrownBy(source::load).hasMessageContaining("`rates` is system-versioned");
+    }
+  }
+
   /** MySQL creates a certificate authority, and a certificate for no host name. */
   @Test
   void verifiesTheServerAsSslmodeDemands() throws Exception {

@@ -1,6 +1,7 @@
 package io.docfed.store.postgresql;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
@@ -27,24 +28,49 @@ import java.util.function.Predicate;
  * tables that the node's role cannot read.
  */
 final class AffectedDataFinder {
-  /** Names the triggers and foreign keys through which a write can reach other rows. */
+  /**
+   * Names the triggers, rules, functions and foreign keys through which a write can reach other
+   * rows.
+   */
   private static final String PROPAGATION_QUERY =
       """
       WITH managed(id) AS ({})
       SELECT FROM managed JOIN pg_trigger ON tgrelid = id
         WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname NOT IN ({})
+      UNION ALL SELECT FROM managed JOIN pg_rewrite ON ev_class = id
+      UNION ALL SELECT FROM pg_depend JOIN pg_proc p ON (refclassid, refobjid) = (p.tableoid, p.oid)
+        JOIN pg_language l ON l.oid = prolang WHERE lanname NOT IN ('c', 'internal') AND (classid, objid) IN (
+          SELECT d.tableoid, d.oid FROM managed JOIN pg_attrdef d ON adrelid = id
+          UNION ALL SELECT k.tableoid, k.oid FROM managed JOIN pg_constraint k ON conrelid = id
+          UNION ALL SELECT 'pg_type'::regclass, atttypid FROM managed JOIN pg_attribute ON attrelid = id)
       UNION ALL SELECT FROM managed JOIN pg_constraint ON confrelid = id
         WHERE confdeltype IN ('n', 'd') OR confupdtype IN ('c', 'n', 'd')
           OR (conrelid NOT IN (TABLE managed) AND confdeltype = 'c')""";
 
-  /** Omits the catalog and the side tables. A partition has the name of its root. */
+  /** Omits the side tables, and the catalog except for the contents of large objects. */
+  private static final String OWNER_TABLE_CONDITION =
+      """
+      relkind = 'r' AND relpersistence <> 't' AND (oid = 'pg_largeobject'::regclass
+        OR relnamespace NOT IN ('pg_catalog'::regnamespace, coalesce(to_regnamespace({}), 0)))""";
+
+  /** A partition has the name of its root. */
   private static final String COUNTER_QUERY =
       """
       SELECT oid::text, coalesce(pg_partition_root(oid), oid::regclass)::text, oid IN ({}), deleted, updated,
-        ARRAY(SELECT confrelid::text FROM pg_constraint WHERE conrelid = c.oid AND confdeltype IN ('n', 'd'))
+        ARRAY(SELECT confrelid::text FROM pg_constraint WHERE conrelid = c.oid AND confdeltype IN ('n', 'd')),
+        coalesce(nullif(current_setting('docfed.other_updates_' || oid, true), ''), '0')::bigint
       FROM pg_class c, pg_stat_get_xact_tuples_deleted(oid) deleted, pg_stat_get_xact_tuples_updated(oid) updated
-      WHERE relkind = 'r' AND relpersistence <> 't' AND deleted + updated > 0
-        AND relnamespace NOT IN ('pg_catalog'::regnamespace, coalesce(to_regnamespace({}), 0))""";
+      WHERE deleted + updated > 0 AND {}""";
+
+  /** TRUNCATE and DROP TABLE count no rows, but they replace or remove the table's file. */
+  private static final String FILE_QUERY =
+      "SELECT oid::text, oid::regclass::text, relfilenode FROM pg_class WHERE {}";
+
+  /** The lock proves that this session is the cause. The file of a dropped table is 0. */
+  private static final String LOCKED_FILE_QUERY =
+      """
+      SELECT DISTINCT relation::text, coalesce(relfilenode, 0) FROM pg_locks LEFT JOIN pg_class c ON c.oid = relation
+      WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock' ORDER BY 1""";
 
   /** A foreign table has no counters, but a statement that may write to it takes this lock. */
   private static final String FOREIGN_WRITE_QUERY =
@@ -58,6 +84,7 @@ final class AffectedDataFinder {
   /**
    * The rows of one table that this session has deleted and updated.
    *
+   * @param otherUpdatedCount the updates of other documents' rows in a managed table
    * @param unlinkingTableIds the tables whose deleted rows a foreign key of this one unlinks
    */
   private record Counters(
@@ -65,6 +92,7 @@ final class AffectedDataFinder {
       boolean isMapped,
       long deletedCount,
       long updatedCount,
+      long otherUpdatedCount,
       List<String> unlinkingTableIds) {
     Counters subtract(Counters earlier) {
       return new Counters(
@@ -72,9 +100,12 @@ final class AffectedDataFinder {
           isMapped,
           deletedCount - earlier.deletedCount,
           updatedCount - earlier.updatedCount,
+          otherUpdatedCount - earlier.otherUpdatedCount,
           unlinkingTableIds);
     }
   }
+
+  private record TableFile(String tableId, String tableName, long fileNumber) {}
 
   private final PostgresSettings settings;
   private final Connection connection;
@@ -110,13 +141,15 @@ final class AffectedDataFinder {
       checkCountersEnabled(connection, settings);
       List<RowChange> written = change.rows().stream().filter(row -> row.after() != null).toList();
       List<Database.Work<List<UnmappedData>>> comparisons = prepareComparisons(change);
+      Map<String, TableFile> files = readFiles();
+      setObservedIds(change);
       countEffects(deletes, true);
       countEffects(statementWriter.apply(new DocumentChange(change.id(), written)), false);
       countEffects(List.of(Sql.of("SET CONSTRAINTS ALL IMMEDIATE")), written.isEmpty());
       for (Database.Work<List<UnmappedData>> comparison : comparisons) {
         affected.addAll(comparison.run(connection));
       }
-      addCountedRows(affected);
+      addCountedRows(affected, files);
     }
     return affected;
   }
@@ -130,13 +163,44 @@ final class AffectedDataFinder {
         affected.addAll(new UnmappedColumnReader(connection, table).listDeleted(condition, false));
       }
     }
+    Map<String, TableFile> files = readFiles();
     countEffects(write, true);
     countEffects(List.of(OwnerRules.formatConstraintCheck(connection)), true);
-    addCountedRows(affected);
+    addCountedRows(affected, files);
     return affected;
   }
 
-  private void addCountedRows(List<UnmappedData> affected) throws SQLException {
+  /** Each table may have its own translation of the id. See {@link WriteGuard#ROW_TRIGGER}. */
+  private void setObservedIds(DocumentChange change) throws SQLException {
+    List<String> ids =
+        Lists.transform(tables, table -> table.getMapping().toExternalId(change.id()).toString());
+    Sql.of("SELECT set_config('docfed.observed_ids', {}::text, true)", Sql.bindArray(ids, "text"))
+        .execute(connection);
+  }
+
+  private Sql matchOwnerTables() {
+    return Sql.of(OWNER_TABLE_CONDITION, Sql.bind(settings.sideSchema(), "text"));
+  }
+
+  private Map<String, TableFile> readFiles() throws SQLException {
+    return Maps.uniqueIndex(
+        Sql.of(FILE_QUERY, matchOwnerTables())
+            .queryRows(
+                connection,
+                row -> new TableFile(row.getString(1), row.getString(2), row.getLong(3))),
+        TableFile::tableId);
+  }
+
+  private void addCountedRows(List<UnmappedData> affected, Map<String, TableFile> earlierFiles)
+      throws SQLException {
+    for (Map.Entry<String, Long> locked :
+        Sql.of(LOCKED_FILE_QUERY)
+            .queryRows(connection, row -> Map.entry(row.getString(1), row.getLong(2)))) {
+      TableFile earlier = earlierFiles.get(locked.getKey());
+      if (earlier != null && earlier.fileNumber() != locked.getValue()) {
+        affected.add(new UnmappedData(earlier.tableName(), null, Action.DELETE, 0));
+      }
+    }
     for (String name : Sql.of(FOREIGN_WRITE_QUERY).queryStrings(connection)) {
       affected.add(new UnmappedData(name, null, Action.UPDATE, 0));
     }
@@ -174,7 +238,8 @@ final class AffectedDataFinder {
   }
 
   /**
-   * Returns whether a trigger or a foreign key can make a write of the tables change other rows.
+   * Returns whether the owner's code or a foreign key can make a write of the tables change other
+   * rows.
    */
   static boolean canReachOtherRows(Connection connection, List<MappedTable> tables)
       throws SQLException {
@@ -240,6 +305,8 @@ final class AffectedDataFinder {
                 .map(changes::get)
                 .anyMatch(referenced -> referenced != null && referenced.deletedCount() > 0);
         addRowCount(counters, isUnlinked ? Action.UNLINK : Action.UPDATE, counters.updatedCount());
+      } else {
+        addRowCount(counters, Action.UPDATE, counters.otherUpdatedCount());
       }
     }
   }
@@ -253,10 +320,7 @@ final class AffectedDataFinder {
   /** Returns the counters by the table's OID. */
   private Map<String, Counters> readCounters() throws SQLException {
     Map<String, Counters> countersById = new HashMap<>();
-    Sql.of(
-            COUNTER_QUERY,
-            OwnerRules.selectTableIds(tables),
-            Sql.bind(settings.sideSchema(), "text"))
+    Sql.of(COUNTER_QUERY, OwnerRules.selectTableIds(tables), matchOwnerTables())
         .queryRows(
             connection,
             row ->
@@ -267,6 +331,7 @@ final class AffectedDataFinder {
                         row.getBoolean(3),
                         row.getLong(4),
                         row.getLong(5),
+                        row.getLong(7),
                         CatalogTable.readList(row, 6))))
         .forEach(entry -> countersById.put(entry.getKey(), entry.getValue()));
     return countersById;

@@ -127,10 +127,14 @@ final class ColumnTypes {
   private static TypeProposal proposeType(CatalogColumn column, @Nullable Extent extent) {
     DataType declared = findDeclaredType(column);
     if (extent != null && extent.hasOutlier()) {
-      return TypeProposal.createFallback(
+      String problem =
           column.element() == null
               ? "has an infinite, undefined or out-of-range value"
-              : "has an array with several dimensions, another first index than 1, or such an element as NaN or infinity");
+              : "has an array with several dimensions, another first index than 1, or such an element as NaN or infinity";
+      return TypeProposal.createFallback(
+          requireNonNullElse(column.element(), column).hasType("timestamp")
+              ? problem + ", or a local time that time_zone skips, which suggests another zone"
+              : problem);
     }
     if (declared != null) {
       return new TypeProposal(
@@ -177,7 +181,10 @@ final class ColumnTypes {
     if (element != null) {
       String outlier =
           isTime(element)
-              ? "'0001-01-01 00:00Z' > ANY(%1$s) OR '10000-01-01 00:00Z' <= ANY(%1$s)"
+              ? "'0001-01-01 00:00Z' > ANY(%1$s) OR '10000-01-01 00:00Z' <= ANY(%1$s) OR "
+                  + (element.hasType("timestamp")
+                      ? "%1$s::timestamptz[]::timestamp[] <> %1$s::timestamp[]"
+                      : "false")
               : element.hasType("numeric") ? "'NaN' = ANY(%1$s)" : "false";
       return Sql.of(
           "{}",
@@ -188,9 +195,13 @@ final class ColumnTypes {
     }
     if (isTime(column)) {
       return Sql.of(
-          "ARRAY[(min({}) < '0001-01-01 00:00Z' OR max({}) >= '10000-01-01 00:00Z')::int, 0, 0]",
+          "ARRAY[(min({}) < '0001-01-01 00:00Z' OR max({}) >= '10000-01-01 00:00Z' OR {})::int, 0, 0]",
           reference,
-          reference);
+          reference,
+          // The session has the drafted time_zone.
+          column.hasType("timestamp")
+              ? "bool_or(%1$s::timestamptz::timestamp <> %1$s)".formatted(reference)
+              : "false");
     }
     // NaN is above all numbers, and an infinity has no scale.
     Sql value = MappedColumn.formatCanonicalValue(column, "t", null, false);

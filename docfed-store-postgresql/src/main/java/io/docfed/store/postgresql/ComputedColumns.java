@@ -12,14 +12,15 @@ import io.docfed.source.mapping.StoredValueException;
 import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The columns of {@code computed_fields}. A dry run lets the database compute their values, which
@@ -33,67 +34,71 @@ final class ComputedColumns {
   static final String LAST_TRIGGER = "~docfed_keep_computed";
 
   /**
-   * The first argument names the identity of a header, or is empty. The others name the columns.
-   * Another trigger's update of a header must leave them as they are, because the commit's own
-   * statement sets their final values. During the dry run, the setting docfed.computed_document is
-   * # followed by the id of the header that it reads back.
+   * Each table has a function of its own, because PL/pgSQL can assign only a field that it names. A
+   * detour through JSON would turn JSON's null into NULL. Another trigger's update of a header must
+   * leave the columns as they are, because the commit's own statement sets their final values.
+   * During the dry run, the setting docfed.computed_document is # followed by the id of the header
+   * that it reads back.
    */
-  private static final String FUNCTION =
+  private static final String FUNCTION_BODY =
       """
-      CREATE OR REPLACE FUNCTION {}() RETURNS trigger LANGUAGE plpgsql
-        SET search_path = pg_catalog, pg_temp SET extra_float_digits = 3 AS $keep$
       DECLARE
         setting text := 'docfed.saved_values_' || pg_trigger_depth();
         is_nested boolean := pg_trigger_depth() > 1;
         document text := coalesce(current_setting('docfed.computed_document', true), '');
+        saved text[];
       BEGIN
-        IF is_nested AND (TG_OP = 'INSERT' OR TG_ARGV[0] = '') THEN
+        IF is_nested AND (TG_OP = 'INSERT' OR NOT %1$s) THEN
           RETURN NEW;
-        ELSIF TG_NAME = '{}' THEN
-          PERFORM set_config(setting, json_object_agg(key, value)::text, true)
-          FROM json_each(CASE WHEN is_nested THEN to_json(OLD) ELSE to_json(NEW) END) WHERE key = ANY(TG_ARGV[1:]);
-          RETURN NEW;
+        ELSIF TG_NAME = '%2$s' THEN
+          PERFORM set_config(setting, (CASE WHEN is_nested THEN %3$s ELSE %4$s END)::text, true);
         ELSIF document = '' THEN
-          RETURN json_populate_record(NEW, current_setting(setting)::json);
-        ELSIF is_nested AND document <> '#' || rtrim(to_json(OLD) ->> TG_ARGV[0])
-            AND NEW::text <> json_populate_record(NEW, current_setting(setting)::json)::text THEN
-          RAISE EXCEPTION 'a trigger changes a computed column of % in a row that the amendment does not write', TG_TABLE_NAME;
+          saved := current_setting(setting)::text[];
+          %5$s
+        ELSIF is_nested AND document <> '#' || rtrim(to_json(ARRAY[OLD.%6$s]) ->> 0)
+            AND (%4$s)::text <> current_setting(setting) THEN
+          RAISE EXCEPTION 'a trigger changes a computed column of %% in a row that the amendment does not write', TG_TABLE_NAME;
         END IF;
         RETURN NEW;
-      END $keep$""";
+      END""";
 
-  private static final String FUNCTION_NAME = "keep_computed";
+  /** The index of the table's fragment follows it. */
+  static final String FUNCTION_PREFIX = "keep_computed_";
 
   /** A partition inherits the row triggers of its parent. */
   private static final String OUTDATED_TABLE_QUERY =
       """
       SELECT id::text FROM {} JOIN pg_class c ON c.oid = id, LATERAL (
-        SELECT count(*) AS total, count(*) FILTER (WHERE tgenabled IN ('O', 'A') AND tgargs = {}) AS valid
+        SELECT count(*) AS total, count(*) FILTER (WHERE tgenabled IN ('O', 'A') AND tgfoid = to_regproc({})) AS valid
         FROM pg_trigger WHERE tgrelid = id AND tgname IN ('{}', '{}')) counts
       WHERE (NOT relispartition OR id = {}) AND (total <> {} OR valid <> total)""";
 
   private ComputedColumns() {}
 
-  static void defineFunction(Connection connection, PostgresSettings settings) throws SQLException {
-    Sql.of(FUNCTION, settings.getSideTable(FUNCTION_NAME), FIRST_TRIGGER).execute(connection);
-  }
-
   /** Creates, replaces or drops the table's two triggers. A generated column needs none. */
   static void installTriggers(Connection connection, PostgresSettings settings, MappedTable table)
       throws SQLException {
-    List<String> arguments =
-        new ArrayList<>(List.of(table.isHeader() ? table.getMapping().identity().getName() : ""));
-    listColumns(table).stream()
-        .filter(column -> !column.isGenerated())
-        .forEach(column -> arguments.add(column.getMapping().getName()));
-    boolean needsTriggers = arguments.size() > 1;
-    byte[] encodedArguments =
-        (String.join("\0", arguments) + "\0").getBytes(StandardCharsets.UTF_8);
+    List<String> columnNames =
+        listColumns(table).stream()
+            .filter(column -> !column.isGenerated())
+            .map(MappedColumn::getSqlName)
+            .toList();
+    boolean needsTriggers = !columnNames.isEmpty();
+    String functionName =
+        settings.getSideTable(FUNCTION_PREFIX + table.getMapping().getFragment().index());
+    if (needsTriggers) {
+      Sql.of(
+              "CREATE OR REPLACE FUNCTION {}() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp"
+                  + " SET extra_float_digits = 3 SET DateStyle = ISO SET array_nulls = on AS {}",
+              functionName,
+              Sql.quoteLiteral(formatFunctionBody(table, columnNames)))
+          .execute(connection);
+    }
     for (String name :
         Sql.of(
                 OUTDATED_TABLE_QUERY,
                 table.getCatalog().selectDescendants(),
-                Sql.bind("\\x" + HexFormat.of().formatHex(encodedArguments), "bytea"),
+                Sql.bind(functionName, "text"),
                 FIRST_TRIGGER,
                 LAST_TRIGGER,
                 Sql.bind(table.getSqlName(), "regclass"),
@@ -103,15 +108,32 @@ final class ComputedColumns {
         Sql.of("DROP TRIGGER IF EXISTS {} ON {}", Sql.quoteName(trigger), name).execute(connection);
         if (needsTriggers) {
           Sql.of(
-                  "CREATE TRIGGER {} BEFORE INSERT OR UPDATE ON {} FOR EACH ROW EXECUTE FUNCTION {}({})",
+                  "CREATE TRIGGER {} BEFORE INSERT OR UPDATE ON {} FOR EACH ROW EXECUTE FUNCTION {}()",
                   Sql.quoteName(trigger),
                   name,
-                  settings.getSideTable(FUNCTION_NAME),
-                  String.join(", ", Lists.transform(arguments, Sql::quoteLiteral)))
+                  functionName)
               .execute(connection);
         }
       }
     }
+  }
+
+  private static String formatFunctionBody(MappedTable table, List<String> columnNames) {
+    return FUNCTION_BODY.formatted(
+        table.isHeader(),
+        FIRST_TRIGGER,
+        formatTextArray("OLD", columnNames),
+        formatTextArray("NEW", columnNames),
+        IntStream.range(0, columnNames.size())
+            .mapToObj(index -> "NEW.%s := saved[%d];".formatted(columnNames.get(index), index + 1))
+            .collect(Collectors.joining(" ")),
+        table.getIdentity().getSqlName());
+  }
+
+  private static String formatTextArray(String rowName, List<String> columnNames) {
+    return columnNames.stream()
+        .map(name -> rowName + "." + name + "::text")
+        .collect(Collectors.joining(", ", "ARRAY[", "]"));
   }
 
   private static List<MappedColumn> listColumns(MappedTable table) {
@@ -127,14 +149,21 @@ final class ComputedColumns {
       throws SQLException {
     boolean hasHeader =
         change.rows().stream().anyMatch(row -> row.fragmentIndex() == Schema.HEADER_INDEX);
-    List<Sql> statements = new ArrayList<>();
-    statements.add(
-        Sql.of(
+    Sql.of(
             "SELECT set_config('docfed.computed_document', {}, true)",
             Sql.bind(
                 "#" + (hasHeader ? tables.getFirst().getMapping().toExternalId(change.id()) : ""),
-                "text")));
-    statements.addAll(new ChangeStatements(settings, tables).listComputingStatements(change));
+                "text"))
+        .execute(connection);
+    Function<List<RowChange>, List<Sql>> statementWriter =
+        written ->
+            new ChangeStatements(settings, tables)
+                .listComputingStatements(new DocumentChange(change.id(), written));
+    List<Sql> statements =
+        new ArrayList<>(
+            statementWriter.apply(
+                DerivedValues.resetValues(
+                    connection, tables.getFirst(), change.id(), change.rows(), statementWriter)));
     statements.add(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
     Sql.join("; ", statements).execute(connection);
     List<RowChange> rows = new ArrayList<>(change.rows());

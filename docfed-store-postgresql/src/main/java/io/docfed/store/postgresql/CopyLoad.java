@@ -123,6 +123,10 @@ final class CopyLoad implements BulkLoad {
 
   private void copyBuffers(Connection connection) throws SQLException, IOException {
     if (!isCreated) {
+      if (!StagedLoads.isCopy(importId)) {
+        // Staging evaluates the owner's defaults and checks.
+        ExternalCalls.checkAbsent(connection, settings, tables);
+      }
       isCreated = true;
       loads.create(connection, name, importId, tables);
     }

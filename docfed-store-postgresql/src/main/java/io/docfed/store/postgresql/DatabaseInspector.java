@@ -233,7 +233,7 @@ public final class DatabaseInspector implements InspectedDatabase {
         new ArrayList<>(call(() -> TriggerAssignment.listAll(connection, getCatalog(table))));
     if (isHeader) {
       assignments.addAll(
-          call(() -> TriggerAssignment.listUpdatesByItems(connection, getCatalog(table))));
+          call(() -> TriggerAssignment.listLikelyUpdates(connection, getCatalog(table))));
     }
     return assignments.stream()
         .map(

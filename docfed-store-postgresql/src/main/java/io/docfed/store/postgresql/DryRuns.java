@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.change.DocumentChange;
@@ -43,7 +44,7 @@ final class DryRuns {
    */
   List<ConstraintValue> checkChanges(List<DocumentChange> changes) {
     List<ConstraintValue> values = new ArrayList<>();
-    writer.rollBack(
+    runAndRollBack(
         connection -> {
           ConstrainedValues constrained = new ConstrainedValues(connection, loads, tables.list());
           values.addAll(applyInDryRun(connection, constrained, changes));
@@ -54,6 +55,15 @@ final class DryRuns {
           return true;
         });
     return values;
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T runAndRollBack(Database.Work<T> work) {
+    return writer.rollBack(
+        connection -> {
+          ExternalCalls.checkAbsent(connection, settings, tables.list());
+          return work.run(connection);
+        });
   }
 
   /** Returns the values that the changes need. The caller rolls them back. */
@@ -86,13 +96,13 @@ final class DryRuns {
   }
 
   DocumentChange computeValues(DocumentChange change) {
-    return writer.rollBack(
+    return runAndRollBack(
         connection -> ComputedColumns.computeValues(connection, settings, tables.list(), change));
   }
 
   List<UnmappedData> listAffectedData(DocumentChange change) {
     List<UnmappedData> affected = new ArrayList<>();
-    writer.rollBack(
+    runAndRollBack(
         connection ->
             affected.addAll(
                 new AffectedDataFinder(settings, connection, tables.list())
@@ -117,6 +127,7 @@ final class DryRuns {
                         WriterSession.DRY_RUN_SETTINGS,
                         binding.precondition())
                     .execute(connection);
+                ExternalCalls.checkAbsent(connection, settings, tables.list());
                 return OwnerRules.readDependence(connection, tables.list())
                         != ChangeDependence.ARBITRARY
                     && applyInDryRun(
@@ -141,6 +152,7 @@ final class DryRuns {
             connection -> {
               connection.setAutoCommit(false);
               try {
+                ExternalCalls.checkAbsent(connection, settings, tables.list());
                 new ConstrainedValues(connection, loads, tables.list())
                     .checkStagedLoads(
                         loads.listFinished(connection, importId),

@@ -46,14 +46,14 @@ final class ManagedModeCheck {
     }
   }
 
-  void checkTable(MappedTable table) {
+  void checkTable(MappedTable table, List<MappedTable> tables) {
     report.tryStep(() -> SideTables.checkManageable(connection, settings, table));
     report.tryStep(
         () ->
             Optional.ofNullable(SideTables.checkSchema(connection, settings, table))
                 .ifPresent(report::addWarning));
     report.tryStep(() -> checkPrivileges(table));
-    report.tryStep(() -> checkColumns(table));
+    report.tryStep(() -> checkColumns(table, tables));
   }
 
   /** A table that is managed already gets a warning, so that its source can still be edited. */
@@ -78,7 +78,7 @@ final class ManagedModeCheck {
     }
   }
 
-  private void checkColumns(MappedTable table) throws SQLException {
+  private void checkColumns(MappedTable table, List<MappedTable> tables) throws SQLException {
     List<String> suppliedNames =
         table.listColumns().stream()
             .map(MappedColumn::getMapping)
@@ -87,8 +87,10 @@ final class ManagedModeCheck {
             .toList();
     List<TriggerAssignment> assignments =
         new ArrayList<>(TriggerAssignment.listAll(connection, table.getCatalog()));
-    if (table.isHeader() && settings.mappings().size() > 1) {
-      assignments.addAll(TriggerAssignment.listUpdatesByItems(connection, table.getCatalog()));
+    if (table.isHeader()) {
+      assignments.addAll(
+          TriggerAssignment.listUpdates(
+              connection, table.getCatalog(), OwnerRules.selectTableIds(tables)));
     }
     for (TriggerAssignment assignment : assignments) {
       if (!suppliedNames.contains(assignment.columnName())) {
@@ -108,12 +110,17 @@ final class ManagedModeCheck {
           "%s.%s is generated, so an amendment that changes its inputs must also set the value that it gets, unless its field is listed under store.computed_fields"
               .formatted(table.getSqlName(), column.getMapping().getName()));
     }
+    describeRequiredColumns(connection, table).ifPresent(report::addWarning);
+  }
+
+  static Optional<String> describeRequiredColumns(Connection connection, MappedTable table)
+      throws SQLException {
     List<String> required = listRequiredColumns(connection, table);
-    if (!required.isEmpty()) {
-      report.addWarning(
-          "%s refuses new rows, as these required columns are not mapped: %s"
-              .formatted(table.getSqlName(), String.join(", ", required)));
-    }
+    return required.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "%s refuses new rows, as these required columns are not mapped: %s"
+                .formatted(table.getSqlName(), String.join(", ", required)));
   }
 
   /** Returns the unmapped columns without which no row can be inserted. */
@@ -127,6 +134,13 @@ final class ManagedModeCheck {
                 Lists.transform(table.listColumns(), column -> column.getMapping().getName()),
                 "text"))
         .queryStrings(connection);
+  }
+
+  void checkExternalCalls(List<MappedTable> tables) throws SQLException {
+    Optional<String> problem = ExternalCalls.findProblem(connection, settings, tables);
+    if (problem.isPresent()) {
+      addObstacle(tables.getFirst(), problem.get());
+    }
   }
 
   /** Says what keeps rows from moving to another source. */

@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Function;
 
@@ -163,6 +164,17 @@ public final class MappedDatabase {
       throws SQLException {
     return new AffectedDataFinder(settings, connection, tables)
         .listAffectedData(change, statementWriter);
+  }
+
+  /** See {@link ExternalCalls#findProblem}. */
+  public Optional<String> findExternalCall(Connection connection, List<MappedTable> tables)
+      throws SQLException {
+    return ExternalCalls.findProblem(connection, settings, tables);
+  }
+
+  public void checkNoExternalCalls(Connection connection, List<MappedTable> tables)
+      throws SQLException {
+    ExternalCalls.checkAbsent(connection, settings, tables);
   }
 
   public MoveGuard createMoveGuard(List<DocumentChange> removals) {

@@ -26,6 +26,7 @@ import java.util.Optional;
  *     keeps the source available. Off by default, because it skips the owner's triggers and leaves
  *     rows that violate the owner's constraints; turn it on if the owner agrees. See
  *     journal/owners-data.md
+ * @param transactionalFunctions the names of the functions that {@link ExternalCalls} skips
  */
 record PostgresSettings(
     Schema schema,
@@ -35,6 +36,7 @@ record PostgresSettings(
     String sideSchema,
     boolean createsTables,
     boolean overridesConstraints,
+    List<String> transactionalFunctions,
     List<FragmentMapping> mappings) {
   private static final String SHARD_PLACEHOLDER = "{shard}";
   private static final String SOURCE_PLACEHOLDER = "{source}";
@@ -54,6 +56,7 @@ record PostgresSettings(
             "time_zone",
             "create_tables",
             "override_constraints",
+            ExternalCalls.OPTION,
             "mapping"));
     String url = options.getString("url");
     if (source.getShardCount() > 1 && !url.contains(SHARD_PLACEHOLDER)) {
@@ -81,6 +84,7 @@ record PostgresSettings(
         Sql.quoteName(options.findString("side_schema").orElse("docfed")),
         createsTables,
         options.getBoolean("override_constraints", false),
+        options.getStringList(ExternalCalls.OPTION),
         FragmentMapping.readAll(schema, source, source.readOnly()));
   }
 

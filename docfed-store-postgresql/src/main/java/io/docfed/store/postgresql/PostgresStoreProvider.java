@@ -102,8 +102,8 @@ public final class PostgresStoreProvider implements StoreProvider {
   }
 
   @Override
-  public boolean detectsOpenStores() {
-    return true;
+  public void releaseClosedDatabase(Schema schema, Shard shard) {
+    releaseDatabase(schema, shard);
   }
 
   @Override

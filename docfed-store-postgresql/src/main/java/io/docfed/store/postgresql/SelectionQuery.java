@@ -268,16 +268,25 @@ final class SelectionQuery {
         Sql.and(conditions));
   }
 
-  /** Matches a row {@code t} of the table. A joined collection needs no second read of a header. */
+  /** Matches a row {@code t} of the table. The items of a header need no second read of it. */
   private Sql matchItems(MappedTable table, Atom atom) {
     MappedTable items = scope.getTable(atom.fragment());
     HeaderJoin join = items.getJoin();
-    return join == null || !table.isHeader() || table.isFiltered() || items.isFiltered()
-        ? matchAtom(atom, table.getIdentity().getValue("t"))
-        : Sql.of(
-            "EXISTS (SELECT FROM {} r WHERE {})",
-            items.getSqlName(),
-            Sql.and(join.matchHeader("r", "t"), items.matchFilters("r", atom.filters())));
+    Sql filters = items.matchFilters("r", atom.filters());
+    if (join != null && table.isHeader() && !table.isFiltered() && !items.isFiltered()) {
+      return Sql.of(
+          "EXISTS (SELECT FROM {} r WHERE {})",
+          items.getSqlName(),
+          Sql.and(join.matchHeader("r", "t"), filters));
+    }
+    MappedColumn identity = table.getIdentity();
+    return Sql.of(
+        "EXISTS (SELECT FROM {} r WHERE {})",
+        table.isHeader() ? items.getRelationUnderHeader() : scope.getRelation(items),
+        Sql.and(
+            items.getIdentity().matchValue("r", identity, identity.getValue("t")),
+            filters,
+            items.matchRange("r", range)));
   }
 
   /** The id range is repeated, because PostgreSQL carries only equalities across a join. */

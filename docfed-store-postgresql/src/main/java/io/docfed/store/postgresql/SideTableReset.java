@@ -22,7 +22,7 @@ final class SideTableReset {
   /** The cascade drops the guard triggers. */
   private static final String RELEASE_STATEMENTS =
       """
-      DROP FUNCTION IF EXISTS @.refuse_write, @.check_row, @.keep_computed, @.raise_exception, @.read_catalog_version CASCADE;
+      DROP FUNCTION IF EXISTS @.refuse_write, @.check_row, @.raise_exception, @.read_catalog_version CASCADE;
       DROP TABLE IF EXISTS @.state, @.journal, @.documents, @.loads, @.checksums""";
 
   private SideTableReset() {}
@@ -61,10 +61,23 @@ final class SideTableReset {
               Sql.of("SET LOCAL lock_timeout = '3s'; SET LOCAL synchronous_commit = on")
                   .execute(connection);
               new StagedLoads(settings).dropAll(connection);
+              dropComputingFunctions(connection, settings);
               Sql.of(RELEASE_STATEMENTS.replace("@", settings.sideSchema())).execute(connection);
             }
             return true;
           });
+    }
+  }
+
+  private static void dropComputingFunctions(Connection connection, PostgresSettings settings)
+      throws SQLException {
+    for (String name :
+        Sql.of(
+                "SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace = to_regnamespace({}) AND proname ~ {}",
+                Sql.bind(settings.sideSchema(), "text"),
+                Sql.bind("^" + ComputedColumns.FUNCTION_PREFIX + "[0-9]+$", "text"))
+            .queryStrings(connection)) {
+      Sql.of("DROP FUNCTION {} CASCADE", name).execute(connection);
     }
   }
 

@@ -66,13 +66,14 @@ final class SourceCheck {
     for (MappedTable table : tables) {
       boolean isReadable = report.tryStep(() -> checkReadable(table));
       if (isManaged) {
-        managedCheck.checkTable(table);
+        managedCheck.checkTable(table, tables);
       } else {
         checkNullableColumns(table);
       }
       hasValidValues &= scansValues && isReadable && report.tryStep(() -> checkValues(table));
     }
     if (isManaged && !tables.isEmpty()) {
+      report.tryStep(() -> managedCheck.checkExternalCalls(tables));
       report.tryStep(() -> managedCheck.checkUnmappedData(tables));
     } else if (hasValidValues) {
       // checkValues reads only the rows that the views select.

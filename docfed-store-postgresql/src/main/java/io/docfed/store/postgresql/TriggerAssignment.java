@@ -4,7 +4,6 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.Sql;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A column that a row trigger sets, as far as the trigger's source shows. It predicts refusals for
@@ -28,45 +28,42 @@ record TriggerAssignment(
     boolean isUnpredictable,
     boolean replacesValue) {
   /** The lowest bits of tgtype are ROW and BEFORE, and 4 and 16 are INSERT and UPDATE. */
-  private static final String QUERY =
-      """
-      SELECT DISTINCT tgname, proname, prosrc, tgargs
-      FROM {} JOIN pg_trigger ON tgrelid = id JOIN pg_proc p ON p.oid = tgfoid
-      WHERE tgtype & 3 = 3 AND tgtype & 20 > 0 AND tgenabled IN ('O', 'A') ORDER BY 1""";
+  private static final String IS_BEFORE_WRITE = "tgtype & 3 = 3 AND tgtype & 20 > 0";
 
-  private static final String ITEM_TRIGGER_QUERY =
+  /** The header, and the tables that refer to it by a foreign key or by the name of its key. */
+  private static final String RELATED_TABLE_QUERY =
       """
-      SELECT DISTINCT tgname, proname, prosrc, tgargs
-      FROM {} JOIN pg_constraint ON confrelid = id JOIN pg_trigger ON tgrelid = conrelid JOIN pg_proc p ON p.oid = tgfoid
-      WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') ORDER BY 1""";
-
-  private static final Pattern COMMENT = Pattern.compile("--.*|/\\*(?s:.*?)\\*/");
+      WITH header(id) AS (SELECT id FROM {})
+      TABLE header UNION SELECT conrelid::regclass FROM header JOIN pg_constraint ON confrelid = id
+      UNION SELECT other.attrelid::regclass FROM header JOIN pg_constraint ON conrelid = id AND contype = 'p'
+        JOIN pg_attribute own ON (own.attrelid, own.attnum) = (id, conkey[1]) JOIN pg_attribute other USING (attname)""";
 
   private static final Pattern UNPREDICTABLE_VALUE =
       Pattern.compile(
           "(?i)\\b(now|nextval|(clock|statement|transaction|current)_timestamp|localtimestamp)\\b");
 
-  private record Trigger(String name, String functionName, String source, String firstArgument) {}
-
   static List<TriggerAssignment> listAll(Connection connection, CatalogTable table)
       throws SQLException {
-    List<Trigger> triggers = listTriggers(connection, QUERY, table);
+    List<TriggerCode> triggers =
+        TriggerCode.listAll(
+            connection, Sql.of("SELECT id FROM {}", table.selectDescendants()), IS_BEFORE_WRITE);
     List<TriggerAssignment> assignments = new ArrayList<>();
-    for (Trigger trigger : triggers) {
+    for (TriggerCode trigger : triggers) {
       for (String name : table.columns().keySet()) {
         String reference = formatReferencePattern(name);
         List<String> values =
-            listMatches(
+            Stream.of(
                     "(?:;|\\b(?i:begin|then|else|loop))\\s*" + reference + "\\s*:?=([^;]*)",
-                    trigger)
-                .stream()
+                    "\\b(?i:select)\\b([^;]*?)\\b(?i:into(?:\\s+strict)?)\\s+(?:[\\w.\"]+\\s*,\\s*)*"
+                        + reference)
+                .flatMap(pattern -> listMatches(pattern, trigger.source()).stream())
                 .map(match -> match.group(1))
                 .toList();
         // The extension of that name sets the column that its argument names.
         boolean isModificationTime =
             trigger.functionName().equals("moddatetime") && trigger.firstArgument().equals(name);
         if (isModificationTime || !values.isEmpty()) {
-          boolean readsColumn = listMatches(reference, trigger).size() > values.size();
+          boolean readsColumn = listMatches(reference, trigger.source()).size() > values.size();
           assignments.add(
               new TriggerAssignment(
                   trigger.name(),
@@ -82,46 +79,37 @@ record TriggerAssignment(
     return assignments;
   }
 
-  /**
-   * Returns the columns of a header that the triggers of its referring tables update, such as a
-   * total.
-   */
-  static List<TriggerAssignment> listUpdatesByItems(Connection connection, CatalogTable header)
+  /** Like {@link #listUpdates}, for a header whose collections are not known yet. */
+  static List<TriggerAssignment> listLikelyUpdates(Connection connection, CatalogTable header)
       throws SQLException {
+    return listUpdates(connection, header, Sql.of(RELATED_TABLE_QUERY, header.selectDescendants()));
+  }
+
+  /**
+   * Returns the columns of a table that UPDATE statements of triggers set, such as a total.
+   *
+   * @param triggerTableIds a query for the tables whose triggers count
+   */
+  static List<TriggerAssignment> listUpdates(
+      Connection connection, CatalogTable table, Sql triggerTableIds) throws SQLException {
     String tableName =
-        Iterables.getLast(Splitter.on("\".\"").split(header.sqlName())).replace("\"", "");
+        Iterables.getLast(Splitter.on("\".\"").split(table.sqlName())).replace("\"", "");
     String update =
         "(?is)\\bupdate\\s+(?:only\\s+)?(?:\\S+\\.)?\"?"
             + Pattern.quote(tableName)
             + "\\b[^;]*?\\bset\\b([^;]*)";
     List<TriggerAssignment> assignments = new ArrayList<>();
-    for (Trigger trigger : listTriggers(connection, ITEM_TRIGGER_QUERY, header)) {
-      for (String name : header.columns().keySet()) {
+    for (TriggerCode trigger : TriggerCode.listAll(connection, triggerTableIds, "TRUE")) {
+      List<MatchResult> updates = listMatches(update, trigger.readReachedSource(connection));
+      for (String name : table.columns().keySet()) {
         Pattern assignment =
             Pattern.compile("(?i)(?:^|,)\\s*\"?" + Pattern.quote(name) + "\"?\\s*=");
-        if (listMatches(update, trigger).stream()
-            .anyMatch(match -> assignment.matcher(match.group(1)).find())) {
-          assignments.add(
-              new TriggerAssignment(trigger.name(), header.sqlName(), name, true, true));
+        if (updates.stream().anyMatch(match -> assignment.matcher(match.group(1)).find())) {
+          assignments.add(new TriggerAssignment(trigger.name(), table.sqlName(), name, true, true));
         }
       }
     }
     return assignments;
-  }
-
-  private static List<Trigger> listTriggers(Connection connection, String query, CatalogTable table)
-      throws SQLException {
-    return Sql.of(query, table.selectDescendants())
-        .queryRows(
-            connection,
-            row ->
-                new Trigger(
-                    row.getString(1),
-                    row.getString(2),
-                    COMMENT.matcher(row.getString(3)).replaceAll(" "),
-                    Splitter.on('\0')
-                        .splitToList(new String(row.getBytes(4), StandardCharsets.UTF_8))
-                        .getFirst()));
   }
 
   /** PL/pgSQL converts a name without quotes to lower case. */
@@ -133,8 +121,8 @@ record TriggerAssignment(
     return "\\b(?i:new)\\.(?:" + Pattern.quote(Sql.quoteName(columnName)) + unquoted + ")";
   }
 
-  private static List<MatchResult> listMatches(String pattern, Trigger trigger) {
-    return Pattern.compile(pattern).matcher(trigger.source()).results().toList();
+  private static List<MatchResult> listMatches(String pattern, String source) {
+    return Pattern.compile(pattern).matcher(source).results().toList();
   }
 
   String describeProblem() {

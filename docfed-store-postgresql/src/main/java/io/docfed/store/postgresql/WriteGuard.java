@@ -36,7 +36,11 @@ final class WriteGuard {
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteGuard.class);
 
-  /** The fixed search_path keeps a session from substituting its own operators and functions. */
+  /**
+   * The fixed search_path keeps a session from substituting its own operators and functions. For
+   * {@link AffectedDataFinder}, check_row also counts the updates of rows with other ids than
+   * docfed.observed_ids.
+   */
   private static final String GUARD_FUNCTIONS =
       """
       CREATE OR REPLACE FUNCTION @.refuse_write() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $guard$
@@ -51,6 +55,7 @@ final class WriteGuard {
       END $guard$;
       CREATE OR REPLACE FUNCTION @.check_row() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $guard$
       DECLARE
+        counter text := 'docfed.other_updates_' || TG_RELID;
         changed text := (SELECT name FROM unnest(TG_ARGV) name
           WHERE to_jsonb(OLD) -> name IS DISTINCT FROM to_jsonb(NEW) -> name LIMIT 1);
       BEGIN
@@ -60,6 +65,10 @@ final class WriteGuard {
         ELSIF changed IS NOT NULL AND coalesce(current_setting('docfed.computed_document', true), '') = '' THEN
           RAISE EXCEPTION 'the % of a trigger or a cascading foreign key changes the mapped column %.%',
             TG_OP, TG_TABLE_NAME, changed;
+        ELSIF TG_OP = 'UPDATE' AND current_setting('docfed.observed_ids', true) <> '' THEN
+          IF rtrim(to_jsonb(OLD) ->> TG_ARGV[0]) <> ALL (current_setting('docfed.observed_ids')::text[]) THEN
+            PERFORM set_config(counter, (coalesce(nullif(current_setting(counter, true), ''), '0')::bigint + 1)::text, true);
+          END IF;
         END IF;
         RETURN NULL;
       END $guard$""";
@@ -150,7 +159,6 @@ final class WriteGuard {
     String condition = matchOtherSession(matchOtherRole(connection));
     Sql.of(GUARD_FUNCTIONS.replace("@", settings.sideSchema()), condition, condition)
         .execute(connection);
-    ComputedColumns.defineFunction(connection, settings);
   }
 
   /**

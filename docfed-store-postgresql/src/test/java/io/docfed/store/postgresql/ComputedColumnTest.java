@@ -5,6 +5,9 @@ import static io.docfed.store.postgresql.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
+import io.docfed.model.catalog.StoreConfig;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
@@ -12,6 +15,7 @@ import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.Store;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -69,6 +73,43 @@ class ComputedColumnTest extends ReadOnlyFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"null, false", "'\"null\"', false", ", true"})
+  void storesAComputedJsonValueUnchanged(@Nullable String value, String isSqlNull) {
+    TestSource source =
+        new TestSource(
+            SERVER,
+            """
+            CREATE TABLE orders (id bigint PRIMARY KEY, flags jsonb, raw json DEFAULT '{"a": "\\u0000"}');
+            CREATE FUNCTION set_flags() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.flags := '1'; RETURN NEW; END $$;
+            CREATE TRIGGER set_flags BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION set_flags()""",
+            "identity: {id: BIGINT}, fields: {flags: 'JSON?'}",
+            "SELECT id, flags FROM orders");
+    Shard shard = source.configureShard(false, "");
+    StoreConfig config = shard.source().store();
+    Source computing =
+        new Source(
+            "shop",
+            shard.source().views(),
+            shard.source().capabilities(),
+            false,
+            1,
+            1,
+            new StoreConfig(
+                config.type(),
+                List.of(),
+                List.of(),
+                List.of(source.getField("flags")),
+                config.options()));
+    try (Store store =
+        new PostgresStoreProvider()
+            .open(source.schema, new Shard(0, computing, 0), directory, true)) {
+      applyChange(store, changeOrder(1, null, Row.of(2L, value)));
+    }
+    assertThat(SERVER.queryStrings(source.database, "SELECT (flags IS NULL)::text FROM orders"))
+        .containsExactly(isSqlNull);
+  }
+
   @Test
   void filtersAndWritesADomainOverAnEnum() {
     TestSource source =
@@ -102,6 +143,9 @@ class ComputedColumnTest extends ReadOnlyFixture {
           """
           NEW.v = now()                                                  | error
           IF TG_OP <> '' THEN new."v" := CURRENT_TIMESTAMP; END IF       | error
+          SELECT now() INTO NEW.v                                        | error
+          UPDATE orders SET v = now() WHERE id = NEW.id                  | error
+          PERFORM Set_All(NEW.id)                                        | error
           NEW.v := coalesce(NEW.v, now())                                | warning
           IF NEW.v = now() THEN RAISE 'too late'; END IF                 | ok
           /* NEW.v := now(); */ NEW.v2 := now()                          | ok
@@ -111,6 +155,7 @@ class ComputedColumnTest extends ReadOnlyFixture {
     source.execute(
         """
         ALTER TABLE orders ADD v2 timestamptz; CREATE INDEX ON orders (v);
+        CREATE FUNCTION set_all(bigint) RETURNS void LANGUAGE sql AS 'UPDATE orders SET v = now()';
         CREATE FUNCTION set_time() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;
         CREATE TRIGGER set_updated_at BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION set_time()"""
             .formatted(body));
@@ -120,6 +165,40 @@ class ComputedColumnTest extends ReadOnlyFixture {
       assertThat(checkManaged(source))
           .hasSize(expectedOutcome.equals("warning") ? 1 : 0)
           .allMatch(warning -> warning.contains("trigger set_updated_at"));
+    }
+  }
+
+  @Test
+  void checksNameTheTriggersAndRulesThatRefuseAmendments() throws Exception {
+    TestSource source =
+        new TestSource(
+            SERVER,
+            """
+            CREATE TABLE orders (id bigint PRIMARY KEY, total integer);
+            CREATE TABLE lines (id bigint, n integer, clerk text NOT NULL, PRIMARY KEY (id, n));
+            CREATE FUNCTION add_total() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+              UPDATE orders SET total = total + 1 WHERE id = NEW.id; NOTIFY orders; RETURN NULL; END $$;
+            CREATE TRIGGER count_line AFTER INSERT ON lines FOR EACH ROW EXECUTE FUNCTION add_total()""",
+            "identity: {id: BIGINT}, fields: {total: INTEGER}, collections: {lines: {n: INTEGER}}",
+            "SELECT id, total, lines FROM orders");
+    assertFails(() -> checkManaged(source), ErrorCode.SOURCE_ERROR, "trigger count_line");
+
+    source.execute(
+        """
+        CREATE TRIGGER count_order AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION add_total();
+        CREATE RULE keep_lines AS ON DELETE TO lines DO INSTEAD NOTHING""");
+    try (Connection connection = SERVER.get().connect(source.database)) {
+      PostgresSettings settings =
+          PostgresSettings.read(source.schema, source.configureShard(true, ""));
+      assertThat(
+              String.join(
+                  "\n", LiveWriteCheck.listWarnings(connection, settings.bindTables(connection))))
+          .contains(
+              "rule keep_lines",
+              "count_line sends a NOTIFY",
+              "count_order updates its own table",
+              "not mapped: clerk")
+          .doesNotContain("count_line updates");
     }
   }
 

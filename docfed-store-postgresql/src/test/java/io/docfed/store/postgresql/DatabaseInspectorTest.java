@@ -93,6 +93,8 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
           date            | '0001-01-01', '9999-12-31'    | DATE
           date            | '2026-01-01', 'infinity'      | VARCHAR
           timestamptz     | '9999-12-31 23:59:59.999999Z' | TIMESTAMP
+          timestamp       | '1986-01-01 00:05'            | VARCHAR
+          timestamp[]     | '{1986-01-01 00:05}'          | VARCHAR
           timestamptz     | '0044-03-15 BC'               | VARCHAR
           """)
   void proposesTypeThatHoldsEveryValue(String columnType, String values, String expectedType)

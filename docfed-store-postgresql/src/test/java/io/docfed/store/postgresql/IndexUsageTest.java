@@ -3,6 +3,8 @@ package io.docfed.store.postgresql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.docfed.model.id.IdList;
+import io.docfed.model.schema.Fragment;
+import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.subquery.Selection;
 import io.docfed.source.store.Store;
@@ -39,6 +41,33 @@ class IndexUsageTest extends ReadOnlyFixture {
       }
     }
     assertThat(countReadRows(source)).isLessThan(4000);
+  }
+
+  @Test
+  void findsTheHeadersOfIndexedItemsByTheirIntegerIds() {
+    TestSource source =
+        new TestSource(
+            SERVER,
+            """
+            CREATE TABLE orders (id integer PRIMARY KEY, region text NOT NULL);
+            CREATE TABLE lines (id integer, n integer, part text NOT NULL, PRIMARY KEY (id, n));
+            INSERT INTO orders SELECT generate_series(1, 50000), 'N';
+            INSERT INTO lines SELECT id, 1, id % 5000 FROM generate_series(1, 50000) id;
+            CREATE INDEX ON lines (part, id); ANALYZE""",
+            "identity: {id: BIGINT}, fields: {region: VARCHAR}, collections: {lines: {n: INTEGER, part: VARCHAR}}",
+            "SELECT id, region, lines FROM orders WHERE region = 'N'");
+    Fragment lines = source.schema.getCollections().getFirst();
+    Selection selection =
+        Selection.of(
+            Atom.of(source.schema.getHeader()),
+            Atom.of(lines, FieldFilter.In.of(lines.getField("part"), "7")));
+    try (Store store = source.openReadOnly("pool_size: 1")) {
+      for (int i = 0; i < 10; i++) {
+        assertThat(source.findIds(store, selection)).hasSize(10);
+      }
+    }
+    // Building the index may count as one scan of the items.
+    assertThat(countReadRows(source)).isLessThan(54_000);
   }
 
   private static long countReadRows(TestSource source) {

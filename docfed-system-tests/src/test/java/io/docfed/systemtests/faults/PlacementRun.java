@@ -75,6 +75,7 @@ final class PlacementRun {
         });
     run.checkOutdatedFilesUndoNothing();
     run.restartAllNodes();
+    run.joinWithoutLog();
     System.exit(0);
   }
 
@@ -182,6 +183,18 @@ final class PlacementRun {
         "the old replicas are deleted",
         () -> MoreFiles.listFiles(getDirectory(NORTH).resolve("nodes")).isEmpty());
     Polling.waitUntil("no node is retired", () -> fetchHosts().get("retired").isEmpty());
+
+    // With the plan's files, the machine starts the nodes that the controller has forgotten.
+    killMachine(NORTH);
+    Files.delete(getDirectory(NORTH).resolve(PlacementFile.NAME));
+    startMachine(NORTH);
+    assertThat(getDirectory(NORTH).resolve("run/commit-log-3.pid")).exists();
+    Polling.waitUntil(
+        "the forgotten nodes are deleted",
+        () ->
+            listPidFiles(NORTH).stream()
+                .allMatch(file -> file.getFileName().toString().startsWith("host.agent")));
+    Polling.waitUntil("no node is retired", () -> fetchHosts().get("retired").isEmpty());
   }
 
   /** A learner and a replica of the parent are killed, and the learner loses its disk. */
@@ -233,6 +246,29 @@ final class PlacementRun {
                 .valueStream()
                 .flatMap(host -> host.get("nodes").valueStream()))
         .allMatch(node -> !node.get("state").asText().equals("down"));
+  }
+
+  /** A machine that has lost its directory needs another for a restore. */
+  private void joinWithoutLog() throws IOException, InterruptedException {
+    for (String host : List.of(EAST, WEST, NORTH)) {
+      killMachine(host);
+    }
+    Path replacement = directory.resolve("replacement");
+    assertThat(
+            runCommand(
+                    JOINED,
+                    "cluster",
+                    "join",
+                    "--from",
+                    client,
+                    "--data-dir",
+                    replacement,
+                    "--host",
+                    JOINED)
+                .standardError())
+        .contains("the join is not recorded");
+    assertThat(replacement.resolve("cluster.yaml")).exists();
+    assertThat(replacement.resolve("host.pem")).exists();
   }
 
   private Set<Long> listPids() throws IOException {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -199,9 +200,23 @@ public final class RecordedHistory {
     assertThat(copy.containsKey(id) || documents.containsKey(id))
         .as("%s is visible", change)
         .isTrue();
-    switch (change.path("operation").asText()) {
+    switch (change.path("needs_reload").asBoolean()
+        ? "reload"
+        : change.path("operation").asText()) {
       case "drop", "hide" -> copy.remove(id);
-      case "reload", "create" -> copy.put(id, removeVersion(documents.get(id)));
+      case "reload" ->
+          copy.compute(
+              id, (_, _) -> documents.containsKey(id) ? removeVersion(documents.get(id)) : null);
+      case "create" -> {
+        // Only the id and the empty collections come from the query.
+        ObjectNode created = removeVersion(documents.get(id));
+        created
+            .valueStream()
+            .filter(JsonNode::isArray)
+            .forEach(items -> ((ArrayNode) items).removeAll());
+        change.path("changes").forEach(row -> applyRow(row, created, keysByCollection));
+        copy.put(id, created);
+      }
       default ->
           change.path("changes").forEach(row -> applyRow(row, copy.get(id), keysByCollection));
     }

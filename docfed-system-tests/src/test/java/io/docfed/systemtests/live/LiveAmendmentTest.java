@@ -21,7 +21,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -180,6 +182,48 @@ class LiveAmendmentTest {
   }
 
   @Test
+  void refusesWritesWhileATriggerCanCallDblink() throws Exception {
+    cluster.execute(
+        "south",
+        """
+        CREATE EXTENSION dblink;
+        CREATE FUNCTION send_copy() RETURNS trigger LANGUAGE plpgsql AS
+          $$BEGIN PERFORM dblink_disconnect('archive'); RETURN NULL; END$$;
+        CREATE TRIGGER send_copy AFTER UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION send_copy()""");
+    try {
+      String body = "{\"type\": \"orders\", \"id\": 1012, \"set\": {\"total\": 5}}";
+      assertThat(
+              List.of(
+                  client.sendPost("/v1/amendment-previews", body),
+                  amend(1012, "{'set': {'total': 5}}")))
+          .map(response -> response.requireError(400, "INVALID_REQUEST"))
+          .allMatch(message -> message.contains("may call dblink_disconnect"));
+    } finally {
+      cluster.execute("south", "DROP FUNCTION send_copy CASCADE; DROP EXTENSION dblink");
+    }
+  }
+
+  @Test
+  void previewNamesTheRowsThatARuleDeletes() throws Exception {
+    cluster.execute(
+        "south",
+        """
+        CREATE TABLE scans AS SELECT 1013 AS order_id;
+        CREATE RULE delete_scans AS ON DELETE TO orders DO ALSO DELETE FROM scans WHERE order_id = OLD.order_id""");
+    try {
+      String body = "{\"type\": \"orders\", \"id\": 1013, \"drop\": true}";
+      assertThat(
+              client
+                  .sendPost("/v1/amendment-previews", body)
+                  .requireSuccess()
+                  .findValuesAsText("table"))
+          .containsExactly("scans");
+    } finally {
+      cluster.execute("south", "DROP TABLE scans CASCADE");
+    }
+  }
+
+  @Test
   void previewTriesTheChangesInTheDatabase() {
     String body = "{\"type\": \"orders\", \"id\": 3, \"set\": {\"total\": %d}}";
     client.sendPost("/v1/amendment-previews", body.formatted(5)).requireSuccess();
@@ -208,6 +252,10 @@ class LiveAmendmentTest {
                     officer.getDocument("orders", id),
                     officer.sendGet("/v1/documents/orders/" + id + "/history"),
                     officer.sendPost("/v1/amendment-previews", body.formatted(id)),
+                    officer.sendPost(
+                        "/v1/transactions",
+                        "{\"amendment_id\": \"t%1$d-%2$d\", \"type\": \"orders\", \"amendments\": [{\"id\": %1$d, \"drop\": true}]}"
+                            .formatted(id, status)),
                     officer.sendAmendment("orders", id, Json.parse("{\"drop\": true}"))))
             .as("the statuses for id %d", id)
             .extracting(ApiResponse::status)
@@ -215,6 +263,48 @@ class LiveAmendmentTest {
       }
     } finally {
       cluster.execute("south", "UPDATE orders SET total = 1 WHERE order_id = 1010");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "header | region = 'N'               | south | orders | total = 0.001 | total = 2.5",
+        "filter | region = 'N' AND total > 0 | south | orders | total = 0.001 | total = 2.5",
+        "item   | region = 'N'               | stock | lines  | quantity = 1e10 | quantity = 10"
+      })
+  void refusesACreateOfAHiddenInvalidIdAsOfAHiddenValidOne(
+      String userName,
+      String rowFilter,
+      String database,
+      String table,
+      String damage,
+      String repair)
+      throws Exception {
+    ApiClient officer = client.createUser(userName, "officer", rowFilter);
+    Supplier<List<String>> sendCreates =
+        () ->
+            Stream.of("N", "S")
+                .map(
+                    """
+                    {"create": {"order_id": 1011, "region": "%s", "status": "OPEN", "total": 1,
+                     "placed_at": "2026-01-01T00:00:00Z"}}"""
+                        ::formatted)
+                .map(changes -> officer.sendAmendment("orders", 1011, Json.parse(changes)))
+                .map(response -> response.status() + " " + response.body().path("error"))
+                .toList();
+    List<String> expected = sendCreates.get();
+    assertThat(expected).map(answer -> answer.substring(0, 3)).containsExactly("409", "403");
+
+    String update = "UPDATE %s SET %s WHERE order_id = 1011";
+    cluster.execute(database, update.formatted(table, damage));
+    try {
+      cluster.queryCurrent("SELECT * FROM orders").requireError(502, "SOURCE_ERROR");
+      assertThat(sendCreates.get()).isEqualTo(expected);
+    } finally {
+      cluster.execute(database, update.formatted(table, repair));
     }
   }
 

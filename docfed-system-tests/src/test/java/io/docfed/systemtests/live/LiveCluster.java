@@ -90,21 +90,28 @@ record LiveCluster(OrderDatabases databases, LocalFederation federation) impleme
         });
   }
 
+  /** Returns the first response to the query whose status is not 503. */
+  ApiResponse awaitAnswer(ObjectNode query) {
+    AtomicReference<ApiResponse> response = new AtomicReference<>();
+    Polling.waitUntilNoFailure(
+        "the sources answer",
+        () -> {
+          response.set(getClient().sendQuery(query));
+          return response.get().status() == 503 ? response.get().body().toString() : null;
+        });
+    return response.get();
+  }
+
   /**
    * Asserts that the first answer for current data equals the databases, with and without views.
    */
   void assertMirrorsEqualDatabases() throws SQLException, IOException {
     List<JsonNode> expected = databases.readOrders();
     for (boolean usesViews : List.of(true, false)) {
-      AtomicReference<ApiResponse> response = new AtomicReference<>();
-      Polling.waitUntilNoFailure(
-          "the sources answer",
-          () -> {
-            response.set(
-                getClient().sendQuery(createCurrentQuery(ALL_ORDERS).put("use_views", usesViews)));
-            return response.get().status() == 503 ? response.get().body().toString() : null;
-          });
-      JsonNode rows = response.get().requireSuccess().path("rows");
+      JsonNode rows =
+          awaitAnswer(createCurrentQuery(ALL_ORDERS).put("use_views", usesViews))
+              .requireSuccess()
+              .path("rows");
       for (int i = 0; i < Math.max(rows.size(), expected.size()); i++) {
         JsonNode order = i < expected.size() ? expected.get(i) : Json.createObject();
         assertThat(Json.areEqual(rows.path(i), order))

@@ -160,12 +160,13 @@ class LiveDivergenceTest {
     amend(5, "{'amendment_id': 'five', 'set': {'total': 15, 'remark': 'reapplied'}}");
     amend(5, "{'amendment_id': 'later', 'set': {'status': 'held'}}");
     amend(6, "{'drop': true}");
+    amend(2, "{'amendment_id': 'untagged', 'delete': {'tags': ['a']}}");
     List<String> amendedRows = waitForCurrentRows();
     server.crash();
     backup.start();
     backup.execute(
         "postgres",
-        "UPDATE orders SET total = 99 WHERE order_id IN (4, 5); INSERT INTO attachments VALUES (6)");
+        "UPDATE orders SET total = 99 WHERE order_id IN (4, 5); INSERT INTO attachments VALUES (6); DELETE FROM tags");
     replaceServer(backup);
 
     waitUntilDiverged();
@@ -174,8 +175,17 @@ class LiveDivergenceTest {
     assertThat(listing.exitCode()).isEqualTo(1);
     assertThat(listing.standardOutput())
         .containsSubsequence(
-            "\"four\"", "differs", "\"five\"", "\"later\"", "follows", "attachments", "--reapply")
+            "\"four\"",
+            "differs",
+            "\"five\"",
+            "\"later\"",
+            "follows",
+            "attachments",
+            "\"untagged\"",
+            "--reapply")
         .doesNotContain("document 1");
+    assertThat(runReconcile("--discard", "--only", "1").standardError())
+        .contains("version 1 is not among");
     assertThat(
             runReconcile("--discard", "--only", String.valueOf(discardedVersion)).standardOutput())
         .contains("\"five\"")
@@ -189,7 +199,9 @@ class LiveDivergenceTest {
   private void restoreTheCluster() throws Exception {
     String backup = cluster.resolvePath("backup").toString();
     cluster.runCommand("backup", "--output", backup).requireSuccess();
-    amend(1, "{'set': {'total': 12, 'remark': 'after the backup'}}");
+    String keptChanges =
+        "{'amendment_id': 'kept', 'set': {'total': 12, 'remark': 'after the backup'}}";
+    amend(1, keptChanges);
     cluster.runCommand("cluster", "down").requireSuccess();
     String preparedName = prepareTransactionOfAnotherHistory();
     Path nodes = cluster.getDataDirectory().resolve("nodes");
@@ -202,7 +214,11 @@ class LiveDivergenceTest {
     assertThat(runReconcile("--keep-newer").standardOutput()).contains(preparedName);
     server.execute("postgres", "COMMIT PREPARED 'docfed_shop:%s'".formatted(preparedName));
     assertThat(waitForCurrentRows()).contains("1 12 new unchanged");
+    assertThat(client.sendGet("/v1/amendments/kept").requireSuccess().path("status").asText())
+        .isEqualTo("committed");
     amend(1, "{'set': {'total': 13}}");
+    amend(1, keptChanges);
+    assertThat(waitForCurrentRows()).contains("1 13 new unchanged");
   }
 
   /** Returns a name like those of the stopped cluster's amendments. */

@@ -54,6 +54,8 @@ class LiveFeedTest {
       for (String sql :
           List.of(
               "INSERT INTO orders (order_id) VALUES (1500)",
+              "DELETE FROM orders WHERE order_id = 1004",
+              "INSERT INTO orders (order_id) VALUES (1004)",
               "DELETE FROM orders WHERE order_id = 1003")) {
         cluster.execute("south", sql);
         histories.forEach(RecordedHistory::recordState);
@@ -104,6 +106,11 @@ class LiveFeedTest {
       client
           .sendGet("/v1/documents/orders/1001/as-of?snapshot=" + alerts.at("/0/snapshot"))
           .requireError(502, "SOURCE_ERROR");
+      assertThat(
+              client
+                  .sendGet("/v1/documents/orders/1002/as-of?snapshot=0")
+                  .requireError(410, "SNAPSHOT_EXPIRED"))
+          .contains("had not finished its first load");
     }
   }
 }

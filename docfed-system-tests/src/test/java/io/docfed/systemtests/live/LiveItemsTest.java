@@ -66,6 +66,7 @@ class LiveItemsTest {
             .singleElement()
             .extracting(order -> order.at("/lines/0/quantity").asInt())
             .isEqualTo(5);
+        JsonNode first = cluster.queryCurrent("SELECT * FROM orders").requireSuccess();
 
         databases.execute("south", "INSERT INTO lines VALUES (1, 1, 'S', 7)");
         cluster.queryCurrent("SELECT status FROM orders").requireSuccess();
@@ -74,12 +75,24 @@ class LiveItemsTest {
         assertThat(moved.path("lines"))
             .hasToString("[{\"number\":1,\"depot\":\"S\",\"quantity\":7}]");
 
-        ObjectNode close =
-            Json.parseObject("{\"set\": {\"status\": \"CLOSED\"}}")
-                .set("expected_version", moved.path("_version"));
+        ObjectNode close = Json.parseObject("{\"set\": {\"status\": \"CLOSED\"}}");
+        close.set("expected_version", first.at("/rows/0/_version"));
+        client.sendAmendment("orders", 1, close.deepCopy()).requireError(409, "VERSION_CONFLICT");
+        close.set("expected_version", moved.path("_version"));
         JsonNode version =
             client.sendAmendment("orders", 1, close).requireSuccess().path("version");
         assertThat(readOrders(cluster).at("/0/_version")).isEqualTo(version);
+
+        long snapshot = first.path("snapshot").asLong();
+        for (boolean usesViews : List.of(true, false)) {
+          ObjectNode query =
+              ApiClient.createQuery("SELECT * FROM orders")
+                  .put("snapshot", snapshot)
+                  .put("use_views", usesViews);
+          assertThat(client.sendQuery(query).requireSuccess().path("rows"))
+              .as("the rows at snapshot %d with use_views %s", snapshot, usesViews)
+              .isEqualTo(first.path("rows"));
+        }
       }
     }
   }

@@ -11,7 +11,6 @@ import io.docfed.source.capture.CaptureProvider;
 import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
-import io.docfed.systemtests.fixture.Polling;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
@@ -20,7 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -195,6 +193,16 @@ class LiveJoinTest {
           .containsExactly("-2 1 0", "-2 3 1", "-2 4 2", "7001 1 5");
       assertMirrorEqualsDatabase(cluster);
 
+      for (String effect : List.of("TRUNCATE seals", "NEW.id := -9", "NEW.id := -1")) {
+        databases.execute(
+            "port",
+            "DELETE FROM goods WHERE owner = 3; CREATE OR REPLACE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NEW; END$$; CREATE TRIGGER t BEFORE UPDATE ON declarations FOR EACH ROW EXECUTE FUNCTION f()"
+                .formatted(effect));
+        sendAmendment(cluster, "M3", "{'set': {'total': 0}}").requireError(400, "INVALID_REQUEST");
+        databases.execute("port", "DROP TRIGGER t ON declarations");
+      }
+      sendAmendment(cluster, "M3", "{'set': {'total': 0}}").requireSuccess();
+
       // The owner moves the amended identities between rows. No amendment may tear a document.
       AtomicBoolean isStopped = new AtomicBoolean();
       try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
@@ -262,13 +270,6 @@ class LiveJoinTest {
   }
 
   private static List<String> queryLines(LiveCluster cluster, String sql) {
-    AtomicReference<ApiResponse> response = new AtomicReference<>();
-    Polling.waitUntilNoFailure(
-        "the source answers",
-        () -> {
-          response.set(cluster.queryCurrent(sql));
-          return response.get().status() == 503 ? response.get().body().toString() : null;
-        });
-    return response.get().getColumn("line");
+    return cluster.awaitAnswer(LiveCluster.createCurrentQuery(sql)).getColumn("line");
   }
 }

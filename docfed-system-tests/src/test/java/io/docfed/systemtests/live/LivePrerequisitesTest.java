@@ -49,6 +49,24 @@ class LivePrerequisitesTest {
   }
 
   @Test
+  void statusNamesTheOptionThatTheStoreRefuses() throws Exception {
+    ObjectNode definition =
+        Json.parseObject(
+            """
+            {"document": "things", "identity": {"id": "BIGINT"}, "fields": {"name": "VARCHAR"},
+             "sources": {"all": {"view": "SELECT * FROM things", "mode": "live",
+               "store": {"type": "mysql", "options": {"url": "mysql://127.0.0.1", "user": "root"}}}}}""");
+    try (LocalFederation cluster = LocalFederation.start(definition, List.of(), 1)) {
+      Polling.waitUntilNoFailure(
+          "the status names the option",
+          () -> {
+            String status = LiveCluster.listStatuses(cluster.getClient(0)).toString();
+            return status.contains("disconnected") && status.contains("url") ? null : status;
+          });
+    }
+  }
+
+  @Test
   void printedStatementsSufficeForAnUnprivilegedRoleAndReleaseRemovesItsSlot() throws Exception {
     OrderDatabases databases = OrderDatabases.start();
     ObjectNode federation = databases.createFederation();
@@ -173,7 +191,8 @@ class LivePrerequisitesTest {
             "int[]|VARCHAR|{1,2}",
             "date|DATE|0001-01-01",
             "timestamptz|TIMESTAMP|1890-01-01 00:00:00.5+01",
-            "int|VARCHAR|-7");
+            "int|VARCHAR|-7",
+            "timestamp|TIMESTAMP|10000-01-01 00:59:59");
     try (OrderDatabases databases = OrderDatabases.start()) {
       ObjectNode federation =
           Json.parseObject("{\"document\": \"things\", \"identity\": {\"id\": \"VARCHAR\"}}");
@@ -192,6 +211,7 @@ class LivePrerequisitesTest {
           .putObject("store")
           .put("type", "postgresql")
           .set("options", Json.MAPPER.valueToTree(databases.getServer().getStoreOptions("north")));
+      source.withObject("/store/options").put("time_zone", "Europe/Berlin");
       ObjectNode query = LiveCluster.createCurrentQuery("SELECT * FROM things");
       List<JsonNode> answers = new ArrayList<>();
       for (String mode : List.of("live", "read_only")) {

@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** Failures of the nodes and the databases, and changes that the stream does not describe. */
@@ -202,8 +201,8 @@ class LiveRecoveryTest {
       assertThat(cluster.queryCurrent(sql).getColumn("n")).isEqualTo(expected);
       cluster.federation().eraseNode(cluster.fetchStatus("stock").path("node").asText());
       cluster.federation().startStoppedSources();
-      Polling.waitUntil("the source answers", () -> cluster.queryCurrent(sql).status() != 503);
-      assertThat(cluster.queryCurrent(sql).getColumn("n")).isEqualTo(expected);
+      assertThat(cluster.awaitAnswer(LiveCluster.createCurrentQuery(sql)).getColumn("n"))
+          .isEqualTo(expected);
     }
   }
 
@@ -375,14 +374,15 @@ class LiveRecoveryTest {
     AtomicBoolean isRunning = new AtomicBoolean(true);
     try (LiveCluster cluster = LiveCluster.start();
         Connection owner = cluster.databases().getServer().connect("south")) {
-      cluster.execute("south", "INSERT INTO tags VALUES (2000, 'early'), (2300, 'early')");
+      cluster.execute(
+          "south",
+          "INSERT INTO tags SELECT i, 'early' FROM generate_series(2000, 4000, 10) i UNION SELECT 100000000, 'early'");
       cluster.assertMirrorsEqualDatabases();
       FutureTask<Boolean> inserts =
           new FutureTask<>(
               () -> {
                 for (long id = 2000; isRunning.get(); id++) {
                   Sql.of("INSERT INTO orders (order_id) VALUES ({})", id).execute(owner);
-                  LockSupport.parkNanos(500_000);
                 }
                 return true;
               });

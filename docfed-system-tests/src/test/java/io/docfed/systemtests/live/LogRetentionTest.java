@@ -1,5 +1,6 @@
 package io.docfed.systemtests.live;
 
+import static com.google.common.collect.Iterables.getOnlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,8 +16,12 @@ import io.docfed.rpc.Topology;
 import io.docfed.source.retention.LastBackup;
 import io.docfed.source.retention.LogRetention;
 import io.docfed.systemtests.fixture.ApiClient;
+import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -74,9 +79,47 @@ class LogRetentionTest {
       cluster.federation().stopNode(replicas.getLast().name());
       cluster.assertMirrorsEqualDatabases();
 
+      cluster.federation().startStoppedSources();
+      loseOnlyReplicasAfterExpiry(cluster, config, log, retention);
+      assertThat(cluster.getClient().sendGet(HISTORY_PATH).requireSuccess().path("amendments"))
+          .isEqualTo(history.path("amendments"));
+
       cluster.federation().stopSource("north");
       waitUntilObstacle(retention, "is not ready");
     }
+  }
+
+  /** Neither south nor stock has a backup. One gets an empty disk, and the other an old one. */
+  private static void loseOnlyReplicasAfterExpiry(
+      LiveCluster cluster, ClusterConfig config, CommitLog log, LogRetention retention)
+      throws Exception {
+    LocalFederation federation = cluster.federation();
+    String emptiedName = getOnlyElement(config.getTopology().getReplicas("south", 0)).name();
+    String revertedName = getOnlyElement(config.getTopology().getReplicas("stock", 0)).name();
+    Path directory = federation.getClusterFile().path().resolveSibling(revertedName);
+    Path oldDirectory = directory.resolveSibling("old-disk");
+    federation.stopNode(revertedName);
+    Commands.runChecked("cp", "-a", directory.toString(), oldDirectory.toString());
+    federation.startStoppedSources();
+    cluster.execute("south", "UPDATE orders SET total = total + 1");
+    cluster.execute("stock", "UPDATE lines SET quantity = quantity + 1");
+    cluster.assertMirrorsEqualDatabases();
+    Deadline deadline = Deadline.createUnlimited();
+    long snapshot = log.readSnapshot(deadline).number();
+    new LastBackup(snapshot, Set.of("north")).writeTo(log, deadline);
+    Polling.waitUntil(
+        "the changes of the sources without a backup have expired",
+        () -> {
+          retention.expireChanges(deadline);
+          return retention.createPlan(deadline).expiredNumber() == snapshot;
+        });
+
+    federation.eraseNode(emptiedName);
+    federation.eraseNode(revertedName);
+    Files.move(oldDirectory, directory);
+    cluster.execute("south", "DELETE FROM orders WHERE order_id = 1002");
+    federation.startStoppedSources();
+    cluster.assertMirrorsEqualDatabases();
   }
 
   private static LiveCluster startWithFastLogClock() throws Exception {

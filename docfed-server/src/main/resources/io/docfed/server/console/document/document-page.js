@@ -121,6 +121,17 @@ export function createDocumentPage({ schema, user, id, signal: pageSignal }) {
     );
   }
 
+  /** @param {string} documentId @param {AbortSignal} signal */
+  function createHistoryCard(documentId, signal) {
+    const past = createPastVersion({ schema, id: documentId, signal });
+    return createCard(
+      "History",
+      [createElement("span.spacer"), past.form],
+      past.element,
+      createHistory({ schema, id: documentId, signal, showVersion: past.showVersion }),
+    );
+  }
+
   /** @param {ResultPage} page @param {string | undefined} version @param {AbortSignal} signal @param {boolean} showsPreview */
   function createDocumentContent({ rows: [row], snapshot }, version, signal, showsPreview) {
     const documentId = row[schema.identity.name];
@@ -131,7 +142,6 @@ export function createDocumentPage({ schema, user, id, signal: pageSignal }) {
         : undefined;
     if (form && showsPreview) queueMicrotask(form.showPreview);
     const context = { schema, id: documentId, snapshot, signal };
-    const past = createPastVersion({ schema, id: documentId, signal });
     return [
       createElement(
         "div.bar",
@@ -142,12 +152,7 @@ export function createDocumentPage({ schema, user, id, signal: pageSignal }) {
       form?.element,
       createHeaderCard(getHeader(schema), row, form),
       getCollections(schema).map((collection) => createCollectionCard(context, collection, row, form)),
-      createCard(
-        "History",
-        [createElement("span.spacer"), past.form],
-        past.element,
-        createHistory({ schema, id: documentId, signal, showVersion: past.showVersion }),
-      ),
+      createHistoryCard(documentId, signal),
     ];
   }
 
@@ -178,6 +183,8 @@ export function createDocumentPage({ schema, user, id, signal: pageSignal }) {
               `${title} ${page.complete ? "does not exist" : "cannot be shown or amended until those sources are back"}.`,
             ),
         (!row || !mayAmend) && createDraftBanner(),
+        // A history survives a drop.
+        !row && page.complete && createHistoryCard(id, signal),
       );
     } catch (error) {
       if (!signal.aborted) setChildrenKeepingFocus(content, createErrorBanner(error, retry));

@@ -1,5 +1,5 @@
 // Lists a document's amendments, and pages through them and through each one's changes.
-import { callApi } from "../api.js";
+import { callApi, hasErrorCode } from "../api.js";
 import { createErrorBanner } from "../banners.js";
 import { createButton, createElement, setChildrenKeepingFocus } from "../dom.js";
 import { formatCount, formatName, formatValue } from "../format.js";
@@ -33,7 +33,11 @@ export function createHistory({ schema, id, signal, afterVersion = 0, showVersio
       setChildrenKeepingFocus(slot, render(page));
     } catch (error) {
       const retry = () => loadPage(slot, parameters, render);
-      setChildrenKeepingFocus(slot, createErrorBanner(error, retry));
+      const isAbsent = hasErrorCode(error, "NOT_FOUND");
+      setChildrenKeepingFocus(
+        slot,
+        isAbsent ? createEntries({ amendments: [], next_before: null }) : createErrorBanner(error, retry),
+      );
     }
   }
 

@@ -1,4 +1,4 @@
-// Saves all pages of a result as one XLSX, CSV or JSON file.
+// Saves all pages of a result as one XLSX, CSV, JSON, Parquet or Arrow file.
 import { callApi, readAllPages } from "../api.js";
 import { createElement } from "../dom.js";
 import { isStructuredType } from "../schema.js";
@@ -100,10 +100,13 @@ async function readTextFile(format, request, signal, onProgress) {
   return { file: new Blob([...parts, format.end]), unreachableSources };
 }
 
-/** @param {QueryRequest} request @param {AbortSignal} signal */
-function readWorkbook(request, signal) {
-  return callApi("spreadsheets", {
-    body: { ...request, max_collection_size: 0, timeout_ms: PAGE_TIMEOUT_MILLIS },
+/** @param {string} extension @param {QueryRequest} request @param {AbortSignal} signal */
+function readBinaryFile(extension, request, signal) {
+  const isWorkbook = extension === "xlsx";
+  // A columnar file cannot mark a partial answer, so it needs every source.
+  const options = isWorkbook ? { max_collection_size: 0 } : { format: extension, allow_partial: false };
+  return callApi(isWorkbook ? "spreadsheets" : "exports", {
+    body: { ...request, ...options, timeout_ms: PAGE_TIMEOUT_MILLIS },
     signal,
     timeoutMillis: PAGE_TIMEOUT_MILLIS,
     readBody: async (response) => ({
@@ -116,7 +119,7 @@ function readWorkbook(request, signal) {
 /**
  * Saves nothing unless every page arrives. Returns the sources that the file lacks.
  * @param {object} download
- * @param {"xlsx" | "csv" | "json"} download.extension
+ * @param {"xlsx" | "csv" | "json" | "parquet" | "arrow"} download.extension
  * @param {string} download.baseName
  * @param {QueryRequest} download.request names the snapshot
  * @param {ResultColumn[]} download.columns
@@ -126,9 +129,9 @@ function readWorkbook(request, signal) {
  */
 export async function downloadResult({ extension, baseName, request, columns, user, signal, onProgress }) {
   const createFormat = extension === "csv" ? createCsvFormat : createJsonFormat;
-  const { file, unreachableSources } = await (extension === "xlsx"
-    ? readWorkbook(request, signal)
-    : readTextFile(createFormat(columns), request, signal, onProgress));
+  const { file, unreachableSources } = await (extension === "csv" || extension === "json"
+    ? readTextFile(createFormat(columns), request, signal, onProgress)
+    : readBinaryFile(extension, request, signal));
   if (JSON.stringify(await callApi("me", { signal })) !== JSON.stringify(user)) {
     throw new Error("Your rights have changed since this result was read. Run the query again.");
   }

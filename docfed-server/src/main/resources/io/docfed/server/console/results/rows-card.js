@@ -15,6 +15,8 @@ const DOWNLOAD_HINTS = {
   xlsx: "For spreadsheets.",
   csv: "For programs. A spreadsheet would change codes, and run text as formulas.",
   json: "For programs, with whole documents.",
+  parquet: "For pandas and DuckDB, with types and whole documents.",
+  arrow: "Like Parquet, but uncompressed. Also known as Feather.",
 };
 
 /** @param {ResultPage} page */
@@ -148,7 +150,10 @@ export function createRowsCard({
 
   const countAll = () => runTask(countSlot, "Counting…", (...task) => countRows(COUNT_TIMEOUT_MILLIS, ...task));
   setChildren(countSlot, createButton("Count all", countAll, ".link"));
-  setChildren(downloadSlot, createDownloadButton("xlsx"), createDownloadButton("csv"), createDownloadButton("json"));
+  setChildren(
+    downloadSlot,
+    .../** @type {(keyof typeof DOWNLOAD_HINTS)[]} */ (Object.keys(DOWNLOAD_HINTS)).map(createDownloadButton),
+  );
   appendPage(firstPage);
   if (countSql && totalCount === undefined) {
     // After a failure, "Count all" remains, and reports its cause.

@@ -4,22 +4,16 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
-import com.google.common.hash.HashCode;
 import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Shard;
-import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
-import io.docfed.model.change.RowChange;
-import io.docfed.model.change.UnmappedData;
-import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.Codecs;
-import io.docfed.model.value.Row;
 import io.docfed.rpc.ServerCall;
 import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.node.apply.PendingCommits;
@@ -74,9 +68,6 @@ public final class PrepareService implements Runnable, AutoCloseable {
   private final ExecutorService uploadExecutor =
       Executors.newFixedThreadPool(
           UPLOAD_THREAD_COUNT, Thread.ofPlatform().daemon().name("large-prepare-", 0).factory());
-  private final ExecutorService checkExecutor =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().daemon().name("preview-check").factory());
 
   /** The calls that are queued for a thread that writes to the disk, or run on it. */
   private final Multiset<ServerCall> writingCalls = ConcurrentHashMultiset.create();
@@ -93,7 +84,7 @@ public final class PrepareService implements Runnable, AutoCloseable {
   /** Runs on the event loop. */
   public void submit(ServerCall call) {
     state.checkPreparable();
-    enqueueAfterCommit(call, readLastCommit(call));
+    enqueueAfterCommit(call, WriteCalls.readLastCommit(call));
   }
 
   private void enqueueAfterCommit(ServerCall call, long number) {
@@ -106,29 +97,8 @@ public final class PrepareService implements Runnable, AutoCloseable {
 
   /** Runs on the event loop. */
   public void submitUploaded(ServerCall call) {
-    runWhenCurrent(call, () -> enqueueUploaded(new Request(call, System.nanoTime())));
-  }
-
-  /** Runs on the event loop. */
-  public void submitCheck(ServerCall call) {
-    runWhenCurrent(
-        call, () -> checkExecutor.execute(() -> call.runHandler(this::checkWithoutSaving)));
-  }
-
-  /** Runs on the event loop. */
-  public void submitAffectedDataQuery(ServerCall call) {
-    runWhenCurrent(
-        call, () -> checkExecutor.execute(() -> call.runHandler(this::listAffectedData)));
-  }
-
-  /** Runs on the event loop. */
-  public void submitComputation(ServerCall call) {
-    runWhenCurrent(call, () -> checkExecutor.execute(() -> call.runHandler(this::computeValues)));
-  }
-
-  /** Runs on the event loop. */
-  public void submitWriteRuleQuery(ServerCall call) {
-    runWhenCurrent(call, () -> checkExecutor.execute(() -> call.runHandler(this::listWriteRules)));
+    WriteCalls.runWhenCurrent(
+        state, call, () -> enqueueUploaded(new Request(call, System.nanoTime())));
   }
 
   /** Runs on the event loop. */
@@ -138,85 +108,6 @@ public final class PrepareService implements Runnable, AutoCloseable {
       data.intents.recordLease(
           DocumentId.read(new ByteReader(call.getPayload())), call.getDeadline());
     }
-  }
-
-  private void checkWithoutSaving(ServerCall call) {
-    call.getDeadline().check();
-    ByteReader input = new ByteReader(call.getPayload());
-    input.readVarLong();
-    input.readVarLong();
-    List<DocumentChange> changes = readChanges(input);
-    ChangeDryRuns.checkDocumentCount(
-        shard, storage.call(data -> data.store.getChangeDependence()), changes);
-    try {
-      storage.run(data -> data.store.checkChanges(changes));
-    } catch (RuntimeException e) {
-      throw state.classifyStoreFailure(e);
-    }
-    call.respond(WriteAcknowledgement.UNCONDITIONAL.encode());
-  }
-
-  private void listAffectedData(ServerCall call) {
-    call.getDeadline().check();
-    ByteReader input = new ByteReader(call.getPayload());
-    long snapshot = input.readVarLong();
-    input.readVarLong();
-    DocumentChange change = DocumentChange.read(input);
-    byte[] moveHash = input.readByteArray();
-    try {
-      List<UnmappedData> affected =
-          storage.call(data -> data.store.listAffectedData(change, call.getDeadline()));
-      if (moveHash.length > 0) {
-        storage.run(data -> data.moves.add(HashCode.fromBytes(moveHash), snapshot, change));
-      }
-      call.respond(
-          Codecs.encode(output -> Codecs.writeList(output, affected, UnmappedData::write)));
-    } catch (RuntimeException e) {
-      throw state.classifyStoreFailure(e);
-    }
-  }
-
-  private void computeValues(ServerCall call) {
-    call.getDeadline().check();
-    ByteReader input = new ByteReader(call.getPayload());
-    input.readVarLong();
-    input.readVarLong();
-    DocumentChange change = checkChange(DocumentChange.read(input));
-    try {
-      call.respond(Codecs.encode(storage.call(data -> data.store.computeValues(change))::write));
-    } catch (RuntimeException e) {
-      throw state.classifyStoreFailure(e);
-    }
-  }
-
-  private void listWriteRules(ServerCall call) {
-    try {
-      List<WriteRule> rules = storage.call(data -> data.store.listWriteRules(call.getDeadline()));
-      call.respond(Codecs.encode(output -> Codecs.writeList(output, rules, WriteRule::write)));
-    } catch (RuntimeException e) {
-      throw state.classifyStoreFailure(e);
-    }
-  }
-
-  private List<DocumentChange> readChanges(ByteReader input) {
-    List<DocumentChange> changes = new ArrayList<>();
-    while (input.getRemaining() > 0) {
-      changes.add(checkChange(DocumentChange.read(input)));
-    }
-    return changes;
-  }
-
-  /** A node that lags must not acknowledge, as its disk may be an old one. */
-  private void runWhenCurrent(ServerCall call, Runnable action) {
-    state.checkReady();
-    state.runAfterCommit(readLastCommit(call), call.getDeadline(), action, call::fail);
-  }
-
-  /** Returns the shard's last commit in the call's snapshot. */
-  private static long readLastCommit(ServerCall call) {
-    ByteReader input = new ByteReader(call.getPayload());
-    input.readVarLong();
-    return input.readVarLong();
   }
 
   private void enqueueUploaded(Request request) {
@@ -307,7 +198,6 @@ public final class PrepareService implements Runnable, AutoCloseable {
   public void close() {
     closed = true;
     uploadExecutor.shutdown();
-    checkExecutor.shutdown();
   }
 
   private void saveBatch(ShardData data, List<Request> batch) {
@@ -328,7 +218,7 @@ public final class PrepareService implements Runnable, AutoCloseable {
             ByteReader input = new ByteReader(call.getPayload());
             long snapshot = input.readVarLong();
             long lastCommit = input.readVarLong();
-            List<DocumentChange> changes = readChanges(input);
+            List<DocumentChange> changes = WriteCalls.readChanges(shard, input);
             ChangeDryRuns.checkDocumentCount(shard, data.store.getChangeDependence(), changes);
             Map<DocumentId, List<DocumentChange>> changesById =
                 Multimaps.asMap(Multimaps.index(changes, DocumentChange::id));
@@ -423,7 +313,7 @@ public final class PrepareService implements Runnable, AutoCloseable {
               state.checkReady();
               storage.checkFreeSpace();
               try {
-                return checkChange(log.readChange(part, deadline));
+                return WriteCalls.checkChange(shard, log.readChange(part, deadline));
               } catch (DocfedException e) {
                 // The mediator has discarded the chunks, so the dry run waits for their fence.
                 throw hasEnded.get() && e.getCode() == ErrorCode.SNAPSHOT_EXPIRED
@@ -482,32 +372,5 @@ public final class PrepareService implements Runnable, AutoCloseable {
       ShardData data, long snapshot, DocumentChange change, List<ConstraintValue> values) {
     Map<String, byte[]> puts = new HashMap<>();
     data.intents.save(List.of(data.intents.encodeIntent(snapshot, change, values, puts)), puts);
-  }
-
-  /** Returns its argument. */
-  private DocumentChange checkChange(DocumentChange change) {
-    Source source = shard.source();
-    if (source.readOnly()) {
-      throw new DocfedException(ErrorCode.INVALID_REQUEST, "source " + source + " is read-only");
-    }
-    if (!shard.covers(change.id())) {
-      throw new DocfedException(
-          ErrorCode.SOURCE_ERROR,
-          "document %s does not belong to shard %s".formatted(change.id(), shard));
-    }
-    for (RowChange row : change.rows()) {
-      Row after = row.after();
-      if (source.views().stream()
-          .noneMatch(
-              view ->
-                  view.fragment().index() == row.fragmentIndex()
-                      && (after == null || view.coversRow(after)))) {
-        throw new DocfedException(
-            ErrorCode.SOURCE_ERROR,
-            "a row of document %s is outside the view of source %s".formatted(change.id(), source));
-      }
-    }
-
-    return change;
   }
 }

@@ -11,7 +11,9 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.json.JsonNulls;
 import io.docfed.model.json.JsonValues;
+import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
@@ -200,6 +202,11 @@ final class RepairRequests {
     for (Field field : fields) {
       target.putRawValue(
           field.name(), new RawValue(JsonValues.formatStoredValue(field.type(), row.get(field))));
+      if (field.nullable()
+          && field.type().equals(DataType.JSON)
+          && JsonNulls.VALUE.equals(row.get(field))) {
+        target.withObjectProperty(JsonNulls.KEY).put(field.name(), true);
+      }
     }
   }
 }

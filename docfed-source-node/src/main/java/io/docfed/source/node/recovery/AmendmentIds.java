@@ -132,6 +132,9 @@ public final class AmendmentIds {
   /** The commit is an update, because a create or a drop without rows would mislead its readers. */
   private static void commitId(AmendmentRecord entry, CommitLog log, Deadline deadline) {
     AmendmentInfo lost = entry.info();
+    if (log.findAmendment(lost.amendmentId(), deadline) != null) {
+      return;
+    }
     AmendmentInfo info =
         new AmendmentInfo(
             lost.amendmentId(),

@@ -8,6 +8,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.source.wire.AmendmentRecord;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +32,8 @@ public final class LiveAgreementCheck {
   private final Set<String> liveSourceNames;
   private final Map<String, HeldAmendment> amendmentsById = new LinkedHashMap<>();
 
+  private final Map<String, Long> expiredNumbersBySource = new HashMap<>();
+
   public LiveAgreementCheck(SurvivingLog log, Set<String> liveSourceNames) {
     this.log = log;
     this.liveSourceNames = liveSourceNames;
@@ -39,6 +42,22 @@ public final class LiveAgreementCheck {
   /** A lower record that the log lacks is from a history that an earlier restore has abandoned. */
   public long getFirstNumber() {
     return Math.max(0, log.getHeadNumber() - AgreementCheck.MAX_COMMITS_WITHOUT_RESTORE);
+  }
+
+  /** The source may have deleted its records of the commits up to expiredNumber. */
+  public void setExpiredNumber(String sourceName, long expiredNumber) {
+    if (expiredNumber > log.getHeadNumber()) {
+      expiredNumbersBySource.put(sourceName, expiredNumber);
+    }
+  }
+
+  /** Returns the amendment's sources that would have a record of it, if they held it. */
+  private Set<String> listLackingSources(HeldAmendment held) {
+    return Sets.filter(
+        Sets.difference(held.amendment().sourceNames(), held.holderNames()),
+        name ->
+            !expiredNumbersBySource.containsKey(name)
+                || held.amendment().number() > expiredNumbersBySource.get(name));
   }
 
   /** Can be repeated. */
@@ -62,8 +81,7 @@ public final class LiveAgreementCheck {
     Set<String> committedIds = new HashSet<>();
     for (HeldAmendment held :
         attemptIds.isEmpty() ? List.<HeldAmendment>of() : amendmentsById.values()) {
-      if (held.amendment().sourceNames().contains(sourceName)
-          && !held.holderNames().contains(sourceName)) {
+      if (listLackingSources(held).contains(sourceName)) {
         String prefix = AmendmentRecord.formatAttemptPrefix(held.amendment().info().amendmentId());
         for (String attemptId : attemptIds) {
           if (attemptId.startsWith(prefix)) {
@@ -79,11 +97,14 @@ public final class LiveAgreementCheck {
     return committedIds;
   }
 
-  /** Returns none only if each of the added amendments is at all of its sources. */
+  /**
+   * Returns none only if each of the added amendments is at all of its sources, or has expired
+   * there.
+   */
   public List<MissingParts> listMissingParts() {
     Table<String, String, SortedSet<DocumentId>> idsBySources = TreeBasedTable.create();
     for (HeldAmendment held : amendmentsById.values()) {
-      for (String otherName : Sets.difference(held.amendment().sourceNames(), held.holderNames())) {
+      for (String otherName : listLackingSources(held)) {
         idsBySources
             .row(held.holderNames().iterator().next())
             .computeIfAbsent(otherName, _ -> new TreeSet<>())

@@ -15,7 +15,7 @@ public record OwnIdLoad(Shard shard, BulkLoad target) implements BulkLoad {
 
   @Override
   public void add(Document document) {
-    if (shard.covers(document.id())) {
+    if (shard.inheritsId(document.id())) {
       target.add(document);
     }
   }

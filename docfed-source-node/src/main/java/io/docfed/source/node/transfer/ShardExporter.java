@@ -78,10 +78,11 @@ final class ShardExporter {
   }
 
   private IdList selectIds(IdList ids, ExportScope scope) {
+    Shard child = new Shard(shard.index(), shard.source(), scope.childNumber());
     IdList own =
-        scope.childNumber() == shard.number()
+        child.number() == shard.number()
             ? ids
-            : new Shard(shard.index(), shard.source(), scope.childNumber()).selectIds(ids);
+            : ids.select(index -> child.inheritsId(ids.get(index)));
     if (!scope.isAddedOnly() || own.isEmpty()) {
       return own;
     }

@@ -63,6 +63,21 @@ class LiveAgreementCheckTest {
     }
   }
 
+  @Test
+  void takesNoExpiredRecordForAMissingPart() {
+    LiveAgreementCheck check = new LiveAgreementCheck(SurvivingLog.EMPTY, LIVE_NAMES);
+    check.setExpiredNumber("live-a", 2);
+    for (int number = 1; number <= 3; number++) {
+      AmendmentInfo info = createRecord(number, new Random(0)).info();
+      check.addRecord(
+          "managed",
+          new AmendmentRecord(number, DocumentId.of(number), info, Set.of("live-a", "managed")));
+    }
+    assertThat(check.listMissingParts())
+        .containsExactly(
+            new LiveAgreementCheck.MissingParts("managed", "live-a", List.of(DocumentId.of(3))));
+  }
+
   private static AmendmentRecord createRecord(int number, Random random) {
     Set<String> names = new TreeSet<>(Set.of(NAMES.get(random.nextInt(2))));
     NAMES.stream().filter(_ -> random.nextBoolean()).forEach(names::add);

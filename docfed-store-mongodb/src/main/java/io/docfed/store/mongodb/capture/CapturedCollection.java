@@ -73,7 +73,8 @@ record CapturedCollection(String name, List<FragmentDecoder> decoders) {
       decodeRows(
           after,
           (key, row) ->
-              consumer.accept(new ChangeEvent.Upsert(key, row, isNested && key.isHeader())));
+              consumer.accept(
+                  new ChangeEvent.Upsert(key, row, before == null, isNested && key.isHeader())));
     }
   }
 

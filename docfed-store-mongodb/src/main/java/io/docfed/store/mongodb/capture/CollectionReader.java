@@ -15,6 +15,7 @@ import io.docfed.model.id.IdList;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.TableScan;
 import io.docfed.store.mongodb.Database;
+import io.docfed.store.mongodb.MalformedString;
 import io.docfed.store.mongodb.MappedFragment;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
+import org.bson.BsonMaxKey;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 record CollectionReader(
     Database database, CapturedCollection collection, Supplier<BsonTimestamp> minTime)
     implements TableScan.Table<Database> {
-  private static final BsonDocumentCodec CODEC = new BsonDocumentCodec();
+  private static final BsonDocumentCodec CODEC = new BsonDocumentCodec(MalformedString.CODECS);
   private static final BsonDocument ID_INDEX = new BsonDocument("_id", new BsonInt32(1));
   private static final JsonWriterSettings LOSSLESS_JSON =
       JsonWriterSettings.builder().outputMode(JsonMode.EXTENDED).build();
@@ -82,7 +84,11 @@ record CollectionReader(
     List<BsonDocument> ids =
         database.call(() -> documents.aggregate(pipeline).into(new ArrayList<>()));
     return IntStream.range(1, Math.min(partCount, ids.size()))
-        .mapToObj(index -> ids.get(index * ids.size() / partCount).toJson(LOSSLESS_JSON))
+        .mapToObj(index -> ids.get(index * ids.size() / partCount))
+        .filter(
+            id ->
+                !(id.get("_id") instanceof MalformedString || id.get("_id") instanceof BsonMaxKey))
+        .map(id -> id.toJson(LOSSLESS_JSON))
         .distinct()
         .toList();
   }
@@ -114,11 +120,14 @@ record CollectionReader(
       }
       List<RawBsonDocument> documents = findDocuments(filter, this::readFirstBatch);
       documents.forEach(document -> collection.decodeRows(document.decode(CODEC), consumer));
-      isFinished = documents.isEmpty();
+      BsonValue lastId = documents.isEmpty() ? null : documents.getLast().decode(CODEC).get("_id");
+      // The server refuses a range that starts at the largest value.
+      isFinished = lastId == null || lastId instanceof BsonMaxKey;
       if (!isFinished) {
-        BsonValue lastId = documents.getLast().decode(CODEC).get("_id");
-        start = new BsonDocument("_id", lastId);
-        filter = Filters.ne("_id", lastId);
+        // The driver would encode a command's values without CODEC.
+        start = new RawBsonDocument(new BsonDocument("_id", lastId), CODEC);
+        filter =
+            new RawBsonDocument(new BsonDocument("_id", new BsonDocument("$ne", lastId)), CODEC);
       }
       return isFinished;
     }

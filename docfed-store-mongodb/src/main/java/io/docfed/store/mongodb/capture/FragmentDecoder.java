@@ -13,6 +13,7 @@ import io.docfed.source.capture.RowMapper;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.store.mongodb.BsonField;
+import io.docfed.store.mongodb.MalformedString;
 import io.docfed.store.mongodb.MappedFragment;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -157,7 +158,11 @@ final class FragmentDecoder {
 
   /** A sparse index admits many documents without a key, so only {@code _id} tells them apart. */
   private RowKey createInvalidKey(@Nullable DocumentId id, BsonDocument document, String suffix) {
-    String text = new BsonDocument("_id", document.get("_id")).toJson();
+    BsonValue objectId = document.get("_id");
+    String text =
+        objectId instanceof MalformedString malformed
+            ? "with the _id " + malformed.getValue()
+            : new BsonDocument("_id", objectId).toJson();
     if (text.length() > MAX_KEY_TEXT_LENGTH) {
       text = "with an _id whose SHA-256 is " + Hashing.sha256().hashString(text, UTF_8);
     }

@@ -7,6 +7,7 @@ import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.TableScan;
 import io.docfed.store.mongodb.Database;
+import io.docfed.store.mongodb.MalformedString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The change stream of one database on one primary. It ends with that primary's term. */
 final class MongoChangeStream implements ChangeStream {
-  private static final BsonDocumentCodec CODEC = new BsonDocumentCodec();
+  private static final BsonDocumentCodec CODEC = new BsonDocumentCodec(MalformedString.CODECS);
 
   /** If no event follows a transaction for this long, an empty barrier ends it. */
   private static final long TRANSACTION_END_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

@@ -19,10 +19,13 @@ import io.docfed.store.mysql.protocol.ServerException;
 import io.docfed.store.mysql.protocol.SqlText;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the unmapped data that a change would delete or update, in the caller's transaction.
@@ -46,6 +49,7 @@ public final class AffectedDataFinder {
 
   private final MysqlConnection connection;
   private final List<WrittenTable> tables;
+  private final Map<MappedTable, String> deleteConditions = new LinkedHashMap<>();
   private final List<UnmappedData> affected = new ArrayList<>();
 
   AffectedDataFinder(MysqlConnection connection, List<WrittenTable> tables) {
@@ -65,19 +69,22 @@ public final class AffectedDataFinder {
   List<UnmappedData> listAffectedData(DocumentChange change, List<String> statements)
       throws IOException {
     for (WrittenTable written : tables) {
-      MappedTable table = written.table();
       List<RowChange> deletes =
           change.rows().stream()
-              .filter(row -> row.fragmentIndex() == table.getFragmentIndex() && row.after() == null)
+              .filter(
+                  row ->
+                      row.fragmentIndex() == written.table().getFragmentIndex()
+                          && row.after() == null)
               .toList();
       if (!deletes.isEmpty()) {
-        String rows =
-            "FROM %s WHERE %s"
-                .formatted(
-                    table.definition().name(), written.matchRows(connection, change.id(), deletes));
-        addColumns(table, rows);
-        addReferringRows(table.definition(), rows);
+        deleteConditions.put(written.table(), written.matchRows(connection, change.id(), deletes));
       }
+    }
+    for (Map.Entry<MappedTable, String> entry : deleteConditions.entrySet()) {
+      Table definition = entry.getKey().definition();
+      String rows = "FROM %s WHERE %s".formatted(definition.name(), entry.getValue());
+      addColumns(entry.getKey(), rows);
+      addReferringRows(definition, rows);
     }
     if (!statements.isEmpty()) {
       addTriggerEffects(change, statements);
@@ -134,10 +141,7 @@ public final class AffectedDataFinder {
                 SqlText.quoteText(parentName.name())))) {
       TableName name = new TableName(row.getText(0), row.getText(1));
       try {
-        if (tables.stream()
-            .noneMatch(written -> written.table().definition().name().equals(name))) {
-          addChildRows(Table.read(connection, name), parentName, rows);
-        }
+        addChildRows(Table.read(connection, name), parentName, rows);
       } catch (ServerException e) {
         if (!e.isDenial()) {
           throw e;
@@ -147,16 +151,34 @@ public final class AffectedDataFinder {
     }
   }
 
+  /** What a foreign key does to mapped values is derived or refused when the change is written. */
+  private static boolean affectsUnmappedData(ForeignKey key, @Nullable MappedTable mappedChild) {
+    return mappedChild == null
+        ? key.deleteAction() != ForeignKey.Action.NONE
+        : key.deleteAction() == ForeignKey.Action.SET_NULL
+            && !key.columnNames().stream()
+                .map(mappedChild.definition()::getColumn)
+                .allMatch(mappedChild.columns()::contains);
+  }
+
   private void addChildRows(Table child, TableName parentName, String rows) throws IOException {
+    MappedTable mappedChild =
+        tables.stream()
+            .map(WrittenTable::table)
+            .filter(table -> table.definition().name().equals(child.name()))
+            .findFirst()
+            .orElse(null);
+    String deletedChildRows = deleteConditions.getOrDefault(mappedChild, "FALSE");
     for (ForeignKey key : child.foreignKeys()) {
       if (key.parentName().toLowerCase().equals(parentName.toLowerCase())
-          && key.deleteAction() != ForeignKey.Action.NONE) {
+          && affectsUnmappedData(key, mappedChild)) {
         long rowCount =
             Long.parseLong(
                 connection.queryText(
-                    "SELECT count(*) FROM %s WHERE (%s) IN (SELECT %s %s)"
+                    "SELECT count(*) FROM %s WHERE NOT (%s) AND (%s) IN (SELECT %s %s)"
                         .formatted(
                             child.name(),
+                            deletedChildRows,
                             SqlText.joinNames(key.columnNames()),
                             SqlText.joinNames(key.parentColumnNames()),
                             rows)));

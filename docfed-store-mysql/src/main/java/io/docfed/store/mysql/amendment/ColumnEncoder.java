@@ -1,5 +1,7 @@
 package io.docfed.store.mysql.amendment;
 
+import com.google.common.base.CharMatcher;
+import io.docfed.model.value.JsonbValue;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.store.mysql.catalog.Column;
 import io.docfed.store.mysql.catalog.ColumnType;
@@ -11,7 +13,9 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,9 @@ record ColumnEncoder(FieldMapping mapping, Column column) {
   private static final DateTimeFormatter LOCAL_TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS");
   private static final int NANOSECOND_DIGITS = 9;
+  private static final int MAX_CHARACTER_BYTES = 4;
+  private static final Map<String, Long> MAX_BYTES_BY_TEXT_TYPE =
+      Map.of("tinytext", 0xFFL, "text", 0xFFFFL, "mediumtext", 0xFFFFFFL);
   private static final String DATE_PATTERN = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
   private static final String TIME_PATTERN = "-?[0-9]{2,3}:[0-9]{2}:[0-9]{2}";
 
@@ -44,8 +51,10 @@ record ColumnEncoder(FieldMapping mapping, Column column) {
           value instanceof LocalDateTime time
               ? formatInstant(connection, storedValue, time.toInstant(ZoneOffset.UTC))
               : formatTimeText(storedValue, value.toString());
-      case CHAR, VARCHAR, TEXT, JSON, OTHER ->
+      case JSON -> formatJson(connection, storedValue);
+      case CHAR, VARCHAR, TEXT, OTHER ->
           formatText(
+              connection,
               storedValue,
               (mapping.getField().type().isStructured() ? storedValue : value).toString());
     };
@@ -87,15 +96,10 @@ record ColumnEncoder(FieldMapping mapping, Column column) {
 
   private String formatFloatingPoint(Object storedValue, Object value) {
     BigDecimal number = parseNumber(storedValue, value);
-    boolean isFloat = column.type() == ColumnType.FLOAT;
-    double nearest = isFloat ? number.floatValue() : number.doubleValue();
+    double nearest = column.type() == ColumnType.FLOAT ? number.floatValue() : number.doubleValue();
     checkType(
         Double.isFinite(nearest)
-            && new BigDecimal(isFloat ? Float.toString((float) nearest) : Double.toString(nearest))
-                    .compareTo(number)
-                == 0
-            && (column.getArgument(0) == 0
-                || number.stripTrailingZeros().scale() <= column.getArgument(1)),
+            && BigDecimal.valueOf(column.roundStoredNumber(nearest)).compareTo(number) == 0,
         storedValue);
     String literal = Double.toString(nearest);
     return literal.contains("E") ? literal : literal + "E0";
@@ -126,15 +130,50 @@ record ColumnEncoder(FieldMapping mapping, Column column) {
     return Long.toUnsignedString(bits);
   }
 
-  private String formatText(Object storedValue, String text) {
-    // The server drops trailing spaces from a CHAR, and from any text that is too long with them.
-    boolean losesSpaces =
-        text.endsWith(" ")
-            && (column.type() == ColumnType.CHAR
-                || (column.type() == ColumnType.VARCHAR
-                    && text.codePointCount(0, text.length()) > column.getArgument(0)));
-    checkType(!losesSpaces, storedValue);
+  private String formatText(MysqlConnection connection, Object storedValue, String text)
+      throws IOException {
+    // The server drops trailing spaces from a CHAR, and any trailing whitespace that does not fit.
+    checkType(column.type() != ColumnType.CHAR || !text.endsWith(" "), storedValue);
+    if (!text.isEmpty() && CharMatcher.whitespace().matches(text.charAt(text.length() - 1))) {
+      checkType(fitsColumn(connection, text), storedValue);
+    }
     return SqlText.quoteText(text);
+  }
+
+  private boolean fitsColumn(MysqlConnection connection, String text) throws IOException {
+    if (column.type() != ColumnType.TEXT) {
+      return text.codePointCount(0, text.length()) <= column.getArgument(0);
+    }
+    long maxByteCount = MAX_BYTES_BY_TEXT_TYPE.getOrDefault(column.sqlType(), Long.MAX_VALUE);
+    if ((long) MAX_CHARACTER_BYTES * text.length() <= maxByteCount) {
+      return true;
+    }
+    String query = "SELECT length(%s)".formatted(column.convertLiteral(SqlText.quoteText(text)));
+    return Long.parseLong(connection.queryText(query)) <= maxByteCount;
+  }
+
+  /** MySQL's JSON holds a number as a 64-bit integer or a double. */
+  private String formatJson(MysqlConnection connection, Object storedValue) throws IOException {
+    String literal = SqlText.quoteText(storedValue.toString());
+    List<BigDecimal> numbers = listNumbers(JsonbValue.parse(storedValue.toString()).getRoot());
+    if (!numbers.isEmpty()) {
+      String kept = connection.queryText("SELECT CAST(%s AS JSON)".formatted(literal));
+      check(
+          listNumbers(JsonbValue.parse(kept).getRoot()).equals(numbers),
+          storedValue,
+          "its JSON column would round a number to a double");
+    }
+    return literal;
+  }
+
+  private static List<BigDecimal> listNumbers(@Nullable Object node) {
+    return switch (node) {
+      case BigDecimal number -> List.of(number.stripTrailingZeros());
+      case Map<?, ?> members -> listNumbers(members.values());
+      case Collection<?> elements ->
+          elements.stream().flatMap(element -> listNumbers(element).stream()).toList();
+      case null, default -> List.of();
+    };
   }
 
   /** Accepts only the spelling that the server prints. */

@@ -53,29 +53,17 @@ public record LedgerTable(TableName name) {
     }
   }
 
-  void createIfAbsent(MysqlConnection connection) throws IOException {
-    if (!exists(connection)) {
-      connection.execute(formatCreate());
-    }
-  }
-
-  public List<LedgerEntry> readEntries(MysqlConnection connection) throws IOException {
-    return selectEntries(connection, "name < " + quoteText(LedgerEntry.RECORD_PREFIX));
-  }
-
-  List<LedgerEntry> readRecords(MysqlConnection connection, String afterName) throws IOException {
-    return selectEntries(
-        connection,
-        "name > %s ORDER BY name LIMIT %d"
-            .formatted(quoteText(afterName), LedgerEntry.RECORDS_PER_PAGE));
-  }
-
-  private List<LedgerEntry> selectEntries(MysqlConnection connection, String condition)
+  public List<LedgerEntry> readEntries(MysqlConnection connection, LedgerEntry.Range range)
       throws IOException {
+    String query =
+        "SELECT name, detail FROM %s WHERE name > %s AND name < %s ORDER BY name LIMIT %d"
+            .formatted(
+                name,
+                quoteText(range.afterName()),
+                quoteText(range.beforeName()),
+                range.maxCount());
     return exists(connection)
-        ? connection
-            .queryRows("SELECT name, detail FROM %s WHERE %s".formatted(name, condition))
-            .stream()
+        ? connection.queryRows(query).stream()
             .map(row -> new LedgerEntry(row.getText(0), row.getText(1)))
             .toList()
         : List.of();
@@ -89,6 +77,19 @@ public record LedgerTable(TableName name) {
     return "SELECT name FROM %1$s WHERE name = '%2$s' FOR UPDATE NOWAIT; INSERT INTO %1$s VALUES ('%2$s', ''); DELETE FROM %1$s WHERE name = '%2$s'"
         .formatted(
             name, "lock:" + Hashing.farmHashFingerprint64().hashString(id.toString(), UTF_8));
+  }
+
+  /** Creates the table if it is absent, and runs {@link #tryUpdate} in a transaction of its own. */
+  boolean tryCommitUpdate(
+      MysqlConnection connection, List<LedgerEntry> removed, List<LedgerEntry> added)
+      throws IOException {
+    if (!exists(connection)) {
+      connection.execute(formatCreate());
+    }
+    connection.execute(MysqlOwnerWriter.TRANSACTION_SETTINGS + "; BEGIN");
+    boolean isUpdated = tryUpdate(connection, removed, added);
+    connection.execute((isUpdated ? "COMMIT; " : "ROLLBACK; ") + MysqlOwnerWriter.IDLE_SETTINGS);
+    return isUpdated;
   }
 
   /** The connection is in a transaction, which the caller rolls back if the result is false. */

@@ -36,7 +36,7 @@ public final class MysqlOwnerWriter implements OwnerWriter {
   /**
    * The server closes a silent session, which rolls its transaction back or lets others finish it.
    */
-  private static final String TRANSACTION_SETTINGS = "SET wait_timeout = 3";
+  static final String TRANSACTION_SETTINGS = "SET wait_timeout = 3";
 
   /** The time zone stays the owner's. A trigger has the sql_mode of its own creation. */
   private static final String SESSION_SETTINGS =
@@ -54,6 +54,9 @@ public final class MysqlOwnerWriter implements OwnerWriter {
 
   /** A missing default, an unencodable text, a trigger's own table or SIGNAL, and a CHECK. */
   private static final Set<Integer> REFUSAL_ERRORS = Set.of(1364, 1366, 1442, 1644, 3819);
+
+  /** Only a SIGNAL with its own MYSQL_ERRNO sends this number or a higher one to a client. */
+  private static final int FIRST_CUSTOM_ERROR = 10_000;
 
   private final MysqlDatabase database;
   private final Supplier<List<WrittenTable>> binder;
@@ -224,25 +227,13 @@ public final class MysqlOwnerWriter implements OwnerWriter {
   }
 
   @Override
-  public List<LedgerEntry> readLedger() {
-    return call(ledger::readEntries);
-  }
-
-  @Override
-  public List<LedgerEntry> readRecords(String afterName) {
-    return call(connection -> ledger.readRecords(connection, afterName));
+  public List<LedgerEntry> readLedger(LedgerEntry.Range range) {
+    return call(connection -> ledger.readEntries(connection, range));
   }
 
   @Override
   public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
-    return call(
-        connection -> {
-          ledger.createIfAbsent(connection);
-          connection.execute(TRANSACTION_SETTINGS + "; BEGIN");
-          boolean isUpdated = ledger.tryUpdate(connection, removed, added);
-          connection.execute((isUpdated ? "COMMIT; " : "ROLLBACK; ") + IDLE_SETTINGS);
-          return isUpdated;
-        });
+    return call(connection -> ledger.tryCommitUpdate(connection, removed, added));
   }
 
   /**
@@ -298,6 +289,7 @@ public final class MysqlOwnerWriter implements OwnerWriter {
             "another transaction holds a lock on the document's rows or their table");
       }
       if (REFUSAL_ERRORS.contains(server.getNumber())
+          || server.getNumber() >= FIRST_CUSTOM_ERROR
           || server.getState().matches("(01|22|23|45).*")) {
         // The key's other values may be hidden from the client.
         return createRefusal(

@@ -10,10 +10,12 @@ import io.docfed.model.change.RowKey;
 import io.docfed.model.change.RowSelection;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.mapping.MovedHeader;
 import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.binlog.XaId;
 import io.docfed.store.mysql.protocol.MysqlConnection;
@@ -190,12 +192,41 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
                 session, changes.stream().filter(change -> change.after() == null).toList());
             remaining = changes.stream().filter(change -> change.after() != null).toList();
           }
-          for (List<String> part :
-              Lists.partition(listWrites(session, remaining), STATEMENTS_PER_ROUND_TRIP)) {
-            session.execute(String.join("; ", part));
+          MovedHeader moved = MovedHeader.find(tables.getFirst().table().mapping(), remaining);
+          if (moved == null) {
+            executeWrites(session, remaining);
+          } else {
+            insertMovedDocument(session, moved);
           }
           return true;
         });
+  }
+
+  private void executeWrites(MysqlConnection session, List<RowChange> changes) throws IOException {
+    for (List<String> part :
+        Lists.partition(listWrites(session, changes), STATEMENTS_PER_ROUND_TRIP)) {
+      session.execute(String.join("; ", part));
+    }
+  }
+
+  /** Refuses instead of starting again, because the binary log can keep a rolled back attempt. */
+  private void insertMovedDocument(MysqlConnection session, MovedHeader moved) throws IOException {
+    executeWrites(session, List.of(moved.header()));
+    Row beforeItems = readHeader(session);
+    executeWrites(session, moved.items());
+    List<Field> derivedFields = moved.listDerivedFields(beforeItems, readHeader(session));
+    if (!derivedFields.isEmpty()) {
+      throw writer.createRefusal(
+          "the triggers of the moved items change the moved values of %s, which may count them twice; drop the document, and create it here"
+              .formatted(derivedFields));
+    }
+  }
+
+  private @Nullable Row readHeader(MysqlConnection session) throws IOException {
+    RowKey key = RowKey.ofHeader(id);
+    SortedMap<RowKey, Row> rows = new TreeMap<>();
+    tables.getFirst().lockRows(session, RowSelection.ofKeys(id, List.of(key)), rows, hiddenKeys);
+    return rows.get(key);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.docfed.store.mysql.capture;
 
+import com.google.common.collect.Lists;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.StreamEntry;
 import io.docfed.store.mysql.amendment.LoggedPrepares;
 import io.docfed.store.mysql.binlog.BinlogEvent;
 import io.docfed.store.mysql.binlog.BinlogOffset;
@@ -31,11 +33,17 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
   private final ScanHorizon horizon;
   private final String branchQualifier;
   private final LoggedPrepares loggedPrepares;
-  private final Deque<ChangeEvent> events = new ArrayDeque<>();
+  private final Deque<StreamEntry> events = new ArrayDeque<>();
   private final Deque<PendingBarrier> barriers = new ArrayDeque<>();
 
   /** Delivered XA transactions that the server may still list as prepared. */
   private final Set<XaId> committingIds = new HashSet<>();
+
+  /**
+   * Those of them that have stayed listed. The id may be a later transaction's, so only reads wait
+   * for them.
+   */
+  private final Set<XaId> unconfirmedIds = new HashSet<>();
 
   private @Nullable TransactionPayload payload;
   private boolean needsCommit;
@@ -70,6 +78,11 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
     return committingIds;
   }
 
+  /** The caller adds to the set, and removes from it. */
+  Set<XaId> getUnconfirmedIds() {
+    return unconfirmedIds;
+  }
+
   boolean isBehindBarrier() {
     return !barriers.isEmpty()
         && (!cursor.hasPosition() || cursor.getOffset().isBefore(barriers.element().offset()));
@@ -80,22 +93,23 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
     barriers.add(new PendingBarrier(token, offset));
   }
 
-  /** Returns the next event, or null if that needs a call of {@link #decodeEvent}. */
-  @Nullable ChangeEvent pollEvent() {
+  /** Returns the next entry, or null if that needs a call of {@link #decodeEvent}. */
+  @Nullable StreamEntry pollEntry() {
     while (events.isEmpty() && payload != null) {
       decodeSafely(null);
     }
     if (events.isEmpty() && transactions.isBetweenTransactions() && cursor.hasPosition()) {
       while (!barriers.isEmpty() && !cursor.getOffset().isBefore(barriers.element().offset())) {
-        events.add(new ChangeEvent.Barrier(barriers.remove().token()));
+        events.add(new StreamEntry.Event(new ChangeEvent.Barrier(barriers.remove().token())));
       }
       if (needsCommit) {
         lastChangeEnd = cursor.getOffset();
       }
       if (needsCommit || !events.isEmpty()) {
         events.add(
-            new ChangeEvent.Commit(
-                cursor.createPosition(transactions.findOldestPrepared()).encode()));
+            new StreamEntry.Event(
+                new ChangeEvent.Commit(
+                    cursor.createPosition(transactions.findOldestPrepared()).encode())));
         needsCommit = false;
       }
     }
@@ -152,7 +166,7 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
   }
 
   @Override
-  public void addChange(ChangeEvent change) {
+  public void addChange(StreamEntry change) {
     if (!cursor.isReplaying()) {
       events.add(change);
       needsCommit = true;
@@ -160,11 +174,14 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
   }
 
   @Override
-  public void recordXaPrepare(XaId id, List<ChangeEvent> changes) {
+  public void recordXaPrepare(XaId id, List<StreamEntry> changes) {
     if (id.branchQualifier().equals(branchQualifier)) {
-      loggedPrepares.recordPrepare(id.globalId(), changes);
+      // A source with amendments has no join, and so no other entries.
+      loggedPrepares.recordPrepare(
+          id.globalId(), Lists.transform(changes, change -> ((StreamEntry.Event) change).event()));
     }
     committingIds.remove(id);
+    unconfirmedIds.remove(id);
   }
 
   @Override
@@ -179,7 +196,7 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
               .formatted(id));
     }
     if (id.branchQualifier().equals(branchQualifier)) {
-      addChange(new ChangeEvent.Barrier(id.globalId()));
+      addChange(new StreamEntry.Event(new ChangeEvent.Barrier(id.globalId())));
     }
     if (needsCommit) {
       committingIds.add(id);

@@ -16,21 +16,33 @@ import java.util.regex.Pattern;
 final class LoggedStatements {
   private static final int FLAGS = Pattern.CASE_INSENSITIVE | Pattern.DOTALL;
 
-  /** The server runs the text of a comment that starts with an exclamation mark. */
-  private static final String SEPARATOR =
-      "(?:\\s|/\\*M?![0-9]*+|\\*/|/\\*.*?\\*/|(?:--\\s|#)[^\\n]*+)";
+  /**
+   * The server runs the text of a comment that starts with an exclamation mark, or in MariaDB with
+   * M and one. It logs a comment for a later version without that mark.
+   */
+  private static final String COMMENT = "/\\*(?-i:M)?![0-9]*+|/\\*.*?\\*/|(?:--\\s|#)[^\\n]*+";
+
+  private static final String SEPARATOR = "(?:\\s|\\*/|" + COMMENT + ")";
+  private static final Pattern COMMENT_OR_QUOTE =
+      Pattern.compile("(" + COMMENT + ")|['\"`]", FLAGS);
 
   private static final String NAME = "`((?:[^`]++|``)++)`|([\\w$]++)";
 
   /** Statements that change no row of an existing table. */
   private static final Pattern HARMLESS =
       compile(
-          "(?:GRANT|REVOKE|ANALYZE|FLUSH|SET~(?:PASSWORD|DEFAULT~ROLE)"
+          "(?:GRANT|REVOKE|ANALYZE~TABLES?|FLUSH|SET~(?:PASSWORD|DEFAULT~ROLE)"
               + "|(?:CREATE(?:~OR~REPLACE)?|ALTER|DROP)~(?:USER|ROLE|ALGORITHM|DEFINER|VIEW|TRIGGER|PROCEDURE|FUNCTION|EVENT))\\b");
 
-  /** Statements that change only the tables that they name. A query in them can call a function. */
+  /** Statements that change only the tables that they name, unless they have a query. */
   private static final Pattern DEFINITION =
-      compile("(?:CREATE(?!.*\\bSELECT\\b)|ALTER|DROP|RENAME|TRUNCATE|REPAIR|OPTIMIZE)\\b");
+      compile("(?:CREATE|ALTER|DROP|RENAME|TRUNCATE|REPAIR|OPTIMIZE)\\b");
+
+  private static final Pattern CREATION = compile("CREATE\\b");
+
+  /** The first word of a query, which can call a function, but not that of a partition's bound. */
+  private static final Pattern QUERY =
+      Pattern.compile("(?<![a-z_$])(?:SELECT|VALUES(?!\\s++(?:LESS|IN)\\b))\\b", FLAGS);
 
   private static final Pattern NEW_TABLE = compile("CREATE~TABLE\\b");
   private static final Pattern DROPPED_DATABASE =
@@ -49,12 +61,14 @@ final class LoggedStatements {
    * Returns the changes of a statement that does not control a transaction, or throws
    * ContinuityException.
    */
-  static List<ChangeEvent> listChanges(QueryEvent query, WatchedTables tables) {
-    String text = query.text();
+  static List<ChangeEvent> listChanges(QueryEvent query, boolean isMariaDb, WatchedTables tables) {
+    String text = isMariaDb ? query.text() : query.text().replace("/*M!", "/*  ");
     if (HARMLESS.matcher(text).lookingAt()) {
       return List.of();
     }
-    if (!DEFINITION.matcher(text).lookingAt()) {
+    if (!DEFINITION.matcher(text).lookingAt()
+        || (CREATION.matcher(text).lookingAt()
+            && QUERY.matcher(removeQuotedText(text, query)).find())) {
       // Through a view, a trigger or a function, it can change any table.
       throw new ContinuityException(
           "the binary log has a statement instead of its rows, as from a session whose binlog_format is not ROW");
@@ -81,6 +95,33 @@ final class LoggedStatements {
       }
     }
     return List.of();
+  }
+
+  /** Replaces each string, quoted name and comment with a space, if they can be told apart. */
+  private static String removeQuotedText(String text, QueryEvent query) {
+    // In another character set, a quote or a backslash may be the second byte of a character.
+    if (text.contains("\uFFFD")) {
+      return text;
+    }
+    StringBuilder words = new StringBuilder();
+    Matcher matcher = COMMENT_OR_QUOTE.matcher(text);
+    int index = 0;
+    while (matcher.find(index)) {
+      words.append(text, index, matcher.start()).append(' ');
+      index = matcher.end();
+      if (matcher.group(1) == null) {
+        char quote = text.charAt(matcher.start());
+        while (index < text.length() && text.charAt(index) != quote) {
+          index += text.charAt(index) == '\\' && query.hasBackslashEscapes(quote) ? 2 : 1;
+        }
+        if (++index > text.length()) {
+          return text;
+        }
+      }
+    }
+    words.append(text, index, text.length());
+    // MariaDB can also quote a name in brackets.
+    return words.indexOf("[") < 0 ? words.toString() : text;
   }
 
   private static String getName(Matcher matcher, int quotedGroup, String defaultName) {

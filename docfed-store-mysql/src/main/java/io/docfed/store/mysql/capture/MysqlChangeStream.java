@@ -6,22 +6,19 @@ import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.EventQueue;
 import io.docfed.source.capture.LedgerEntry;
-import io.docfed.source.capture.TableScan;
+import io.docfed.source.capture.StreamEntry;
 import io.docfed.store.mysql.ControlConnection;
-import io.docfed.store.mysql.MappedTable;
 import io.docfed.store.mysql.amendment.LedgerTable;
 import io.docfed.store.mysql.binlog.BinlogEvent;
 import io.docfed.store.mysql.binlog.BinlogOffset;
-import io.docfed.store.mysql.binlog.XaId;
 import io.docfed.store.mysql.catalog.Table;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.ServerException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,13 +38,8 @@ final class MysqlChangeStream implements ChangeStream {
   private final BinlogReader reader;
   private final WatchedTables tables;
   private final ChangeDecoder decoder;
-  private final TableScan<ControlConnection> scan;
-
-  /**
-   * Delivered XA transactions that stay listed as prepared. The id may be a later one's, so only
-   * reads wait for them.
-   */
-  private final Set<XaId> unconfirmedIds = new HashSet<>();
+  private final MysqlTableReader tableReader;
+  private final EventQueue events;
 
   private @Nullable BinlogOffset visibleEnd;
 
@@ -60,27 +52,45 @@ final class MysqlChangeStream implements ChangeStream {
     this.reader = reader;
     this.tables = tables;
     this.decoder = decoder;
-    scan = ScannedTable.createScan(control, this::openCheckedConnection, tables.listMappedTables());
+    events =
+        new EventQueue(
+            tables.listMappedTables().stream().anyMatch(table -> table.join() != null),
+            this::emitBarrier,
+            () -> {
+              verifyContinuity();
+              return control.call(
+                  connection ->
+                      CommitProgress.removeFinished(connection, decoder.getUnconfirmedIds()));
+            });
+    tableReader =
+        new MysqlTableReader(control, this::openCheckedConnection, tables.listMappedTables());
   }
 
   @Override
   public @Nullable ChangeEvent pollEvent(Duration timeout) {
+    return events.pollEvent(timeout, this::decodeNextEntry);
+  }
+
+  private boolean decodeNextEntry(Duration timeout) {
     if (decoder.getCommittingIds().size() > MAX_COMMITTING_ID_COUNT) {
       verifyContinuity();
     }
     long endNanos = System.nanoTime() + timeout.toNanos();
-    ChangeEvent change = decoder.pollEvent();
-    for (int eventCount = 0; change == null && eventCount < MAX_EVENTS_PER_POLL; eventCount++) {
+    StreamEntry entry = decoder.pollEntry();
+    for (int eventCount = 0; entry == null && eventCount < MAX_EVENTS_PER_POLL; eventCount++) {
       BinlogEvent event =
           reader.pollEvent(Duration.ofNanos(Math.max(0, endNanos - System.nanoTime())));
       if (event == null) {
-        return null;
+        return false;
       }
       stalledCheckCount = 0;
       decoder.decodeEvent(event);
-      change = decoder.pollEvent();
+      entry = decoder.pollEntry();
     }
-    return change;
+    if (entry != null) {
+      events.addEntry(entry);
+    }
+    return entry != null;
   }
 
   @Override
@@ -111,9 +121,11 @@ final class MysqlChangeStream implements ChangeStream {
           if (!end.equals(visibleEnd)) {
             CommitProgress.awaitVisibility(connection, end);
           }
-          unconfirmedIds.addAll(
-              CommitProgress.drainPrepared(
-                  connection, decoder.getCommittingIds(), XA_COMMIT_TIMEOUT));
+          decoder
+              .getUnconfirmedIds()
+              .addAll(
+                  CommitProgress.drainPrepared(
+                      connection, decoder.getCommittingIds(), XA_COMMIT_TIMEOUT));
           decoder.getCommittingIds().clear();
           return true;
         });
@@ -126,12 +138,12 @@ final class MysqlChangeStream implements ChangeStream {
 
   @Override
   public boolean scanNextRange(BiConsumer<RowKey, CapturedRow> consumer) {
-    return scanNextRanges(List.of(consumer));
+    return tableReader.scanNextRange(consumer);
   }
 
   @Override
   public boolean scanNextRanges(List<BiConsumer<RowKey, CapturedRow>> consumers) {
-    return scan.scanNextRanges(consumers);
+    return tableReader.scanNextRanges(consumers);
   }
 
   /** The URL may denote another server by now, whose rows this stream's barriers do not cover. */
@@ -148,28 +160,16 @@ final class MysqlChangeStream implements ChangeStream {
 
   @Override
   public void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer) {
-    MappedTable table =
-        tables.listMappedTables().stream()
-            .filter(candidate -> candidate.getFragmentIndex() == fragmentIndex)
-            .findFirst()
-            .orElseThrow();
-    control.call(connection -> CommitProgress.awaitXaCommits(connection, unconfirmedIds));
-    BiConsumer<RowKey, CapturedRow> filter =
-        (key, row) -> {
-          if (key.id() != null && ids.contains(key.id())) {
-            consumer.accept(key, row);
-          }
-        };
     control.call(
-        connection ->
-            connection.execute(
-                table.formatSelect() + " WHERE " + table.matchIds(ids),
-                row -> table.mapper().deliverRow(row.cells(), filter)));
+        connection -> CommitProgress.awaitXaCommits(connection, decoder.getUnconfirmedIds()));
+    tableReader.readRows(fragmentIndex, ids, consumer);
   }
 
   @Override
   public List<LedgerEntry> readLedger() {
-    return control.call(LedgerTable.forDatabase(control.getDatabase())::readEntries);
+    LedgerTable ledger = LedgerTable.forDatabase(control.getDatabase());
+    return control.call(
+        connection -> ledger.readEntries(connection, LedgerEntry.Range.WITHOUT_RECORDS));
   }
 
   /** After a failover, the deposed primary may still serve the open connections. */
@@ -185,7 +185,8 @@ final class MysqlChangeStream implements ChangeStream {
     if (control.call(ServerSettings::isReplica)) {
       throw control.getDatabase().createUnreachable("it has become a replica or read-only");
     }
-    control.call(connection -> CommitProgress.removeFinished(connection, unconfirmedIds));
+    control.call(
+        connection -> CommitProgress.removeFinished(connection, decoder.getUnconfirmedIds()));
     control.call(this::verifyDefinitions);
     return 0;
   }
@@ -211,9 +212,8 @@ final class MysqlChangeStream implements ChangeStream {
 
   @Override
   public void close() {
-    scan.close();
     reader.close();
-    control.close();
+    tableReader.close();
     decoder.close();
   }
 }

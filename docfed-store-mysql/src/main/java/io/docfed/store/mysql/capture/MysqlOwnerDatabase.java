@@ -9,6 +9,7 @@ import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.source.capture.OwnerDatabase;
+import io.docfed.source.capture.TableReader;
 import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.MysqlDatabase;
 import io.docfed.store.mysql.amendment.LedgerTable;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -169,13 +171,31 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
 
   private List<WrittenTable> bindWrittenTables() {
     try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
-      return control.call(
-          connection -> {
-            Prerequisites prerequisites = new Prerequisites(control, connection);
-            WatchedTables tables = prerequisites.bindTables();
-            prerequisites.checkNoProblems();
-            return tables.listWrittenTables();
-          });
+      return bindTables(control).listWrittenTables();
+    }
+  }
+
+  private static WatchedTables bindTables(ControlConnection control) {
+    return control.call(
+        connection -> {
+          Prerequisites prerequisites = new Prerequisites(control, connection);
+          WatchedTables tables = prerequisites.bindTables();
+          prerequisites.checkNoProblems();
+          return tables;
+        });
+  }
+
+  /** A session can turn the binary log off, and the server logs some failed statements wrongly. */
+  @Override
+  public Optional<TableReader> openVerificationReader(Deadline lifetime) {
+    ControlConnection control = new ControlConnection(database, lifetime);
+    try {
+      return Optional.of(
+          new MysqlTableReader(
+              control, control::openSibling, bindTables(control).listMappedTables()));
+    } catch (RuntimeException e) {
+      control.close();
+      throw e;
     }
   }
 

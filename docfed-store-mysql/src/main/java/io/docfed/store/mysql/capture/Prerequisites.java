@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.store.mysql.ControlConnection;
+import io.docfed.store.mysql.HeaderJoin;
 import io.docfed.store.mysql.MappedTable;
 import io.docfed.store.mysql.MysqlDatabase;
 import io.docfed.store.mysql.amendment.AffectedDataFinder;
@@ -163,16 +164,24 @@ final class Prerequisites {
     for (FragmentMapping mapping : database.mappings()) {
       TableName name = TableName.parse(mapping.name(), database.endpoint().databaseName());
       Table definition = readTable(name, "read " + name, true);
-      MappedTable table =
-          definition == null
+      if (definition == null) {
+        continue;
+      }
+      // Without the header, a problem has been reported already.
+      HeaderJoin join =
+          mapping.join().isEmpty() || tables.isEmpty() || !tables.getFirst().isHeader()
               ? null
-              : MappedTable.bind(database, mapping, definition, characterSets, problems);
+              : HeaderJoin.bind(mapping, definition, tables.getFirst(), problems);
+      MappedTable table =
+          join == null && !mapping.join().isEmpty()
+              ? null
+              : MappedTable.bind(database, mapping, definition, join, characterSets, problems);
       if (table != null) {
         checkTable(table);
         tables.add(table);
       }
     }
-    WatchedTables watched = new WatchedTables(tables, settings.ignoresNameCase());
+    WatchedTables watched = new WatchedTables(tables, settings.ignoresNameCase(), control);
     if (!settings.logsCascades()) {
       watched.followForeignKeys(
           name ->
@@ -191,6 +200,11 @@ final class Prerequisites {
         problems.add(
             "the binary log does not give the size of the old time columns of %1$s: SET GLOBAL mysql56_temporal_format = ON; ALTER TABLE %1$s FORCE;"
                 .formatted(name));
+      }
+      if (table.isSystemVersioned()) {
+        problems.add(
+            "%s is system-versioned, so the binary log mixes its rows with their history%s"
+                .formatted(name, isRequired ? "" : ", and its changes cascade to a mapped table"));
       }
       return table;
     } catch (ServerException e) {
@@ -219,10 +233,6 @@ final class Prerequisites {
           "%1$s has the engine %2$s, whose changes are not known to be transactional: ALTER TABLE %1$s ENGINE = InnoDB;"
               .formatted(name, definition.engine()));
     }
-    if (definition.isSystemVersioned()) {
-      problems.add(
-          name + " is system-versioned, so the binary log mixes its rows with their history");
-    }
     if (table.findScanIndex().isEmpty()) {
       problems.add(
           "no unique index of whole columns keeps the keys of %1$s distinct: ALTER TABLE %1$s ADD UNIQUE (%2$s);"
@@ -238,7 +248,10 @@ final class Prerequisites {
             "the key column %s of %s allows NULL; declare it NOT NULL"
                 .formatted(column.getSqlName(), name));
       }
-      if (isIdentity ? !type.isText() && !type.isExactNumber() : !type.canBeItemKey()) {
+      // A join compares the cells of keys, and those of a TIMESTAMP can have further zeros.
+      boolean canBeItemKey =
+          type.canBeItemKey() && (table.join() == null || type != ColumnType.TIMESTAMP);
+      if (isIdentity ? !type.isText() && !type.isExactNumber() : !canBeItemKey) {
         problems.add(
             "the key column %s of %s has the type %s, which cannot be a key"
                 .formatted(column.getSqlName(), name, column.sqlType()));

@@ -141,7 +141,7 @@ final class ScannedTable implements TableScan.Table<ControlConnection> {
                       SqlText.joinNames(index.columnNames()),
                       RANGE_ROW_COUNT),
               row -> {
-                table.mapper().deliverRow(row.cells(), consumer);
+                table.deliverSelectedRow(row.cells(), consumer);
                 lastRow = row;
               })
           .getFirst();

@@ -1,7 +1,7 @@
 package io.docfed.store.mysql.capture;
 
-import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.StreamEntry;
 import io.docfed.store.mysql.binlog.BinlogEvent;
 import io.docfed.store.mysql.binlog.BinlogOffset;
 import io.docfed.store.mysql.binlog.CellFormat;
@@ -25,14 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class TransactionDecoder {
   private static final long MAX_PREPARED_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
-  private static final int CHANGE_OVERHEAD_BYTES = 200;
   private static final int MARIADB_GTID_FLAGS_OFFSET = 12;
   private static final int MARIADB_STANDALONE_FLAG = 0x1;
   private static final int MARIADB_PREPARED_XA_FLAG = 0x40;
 
   /** Receives the committed changes. */
   interface Listener {
-    void addChange(ChangeEvent change);
+    void addChange(StreamEntry change);
 
     /**
      * Follows the transaction's changes, of which there may be unknown ones if isPrepareKnown is
@@ -41,14 +40,14 @@ final class TransactionDecoder {
     void recordXaCommit(XaId id, boolean isPrepareKnown);
 
     /** Also tells that an earlier transaction with the id has ended. */
-    void recordXaPrepare(XaId id, List<ChangeEvent> changes);
+    void recordXaPrepare(XaId id, List<StreamEntry> changes);
   }
 
   private record TableFormats(WatchedTable table, List<CellFormat> formats) {}
 
   private static final class XaTransaction {
     final BinlogOffset start;
-    final List<ChangeEvent> changes = new ArrayList<>();
+    final List<StreamEntry> changes = new ArrayList<>();
     long byteCount;
 
     XaTransaction(BinlogOffset start) {
@@ -68,6 +67,7 @@ final class TransactionDecoder {
   private @Nullable XaTransaction xaTransaction;
   private boolean isInTransaction;
   private boolean hasChanges;
+  private boolean isMariaDb;
 
   TransactionDecoder(WatchedTables tables, Listener listener) {
     this.tables = tables;
@@ -88,6 +88,7 @@ final class TransactionDecoder {
       case MYSQL_GTID -> beginGroup(offset);
       case ANONYMOUS_GTID -> throw new ContinuityException("gtid_mode is no longer ON");
       case MARIADB_GTID -> {
+        isMariaDb = true;
         beginGroup(offset);
         int flags = event.body().get(MARIADB_GTID_FLAGS_OFFSET);
         isInTransaction = (flags & MARIADB_STANDALONE_FLAG) == 0;
@@ -160,24 +161,21 @@ final class TransactionDecoder {
     } else if (!text.startsWith("SAVEPOINT ")
         && !text.startsWith("ROLLBACK TO ")
         && !text.startsWith("XA END ")) {
-      LoggedStatements.listChanges(query, tables).forEach(this::addChange);
+      LoggedStatements.listChanges(query, isMariaDb, tables)
+          .forEach(change -> addChange(new StreamEntry.Event(change)));
     }
     if (!isInTransaction) {
       endGroup();
     }
   }
 
-  private void addChange(ChangeEvent change) {
+  private void addChange(StreamEntry change) {
     hasChanges = true;
     if (xaTransaction == null) {
       listener.addChange(change);
       return;
     }
-    long byteCount =
-        CHANGE_OVERHEAD_BYTES
-            + (change instanceof ChangeEvent.Upsert upsert
-                ? upsert.row().values().estimateBytes()
-                : 0);
+    long byteCount = change.estimateBytes();
     xaTransaction.changes.add(change);
     xaTransaction.byteCount += byteCount;
     preparedBytes += byteCount;

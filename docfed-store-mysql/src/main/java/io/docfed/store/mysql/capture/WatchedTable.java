@@ -3,6 +3,7 @@ package io.docfed.store.mysql.capture;
 import io.docfed.model.change.RowKey;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.StreamEntry;
 import io.docfed.source.mapping.StoredValueException;
 import io.docfed.store.mysql.MappedTable;
 import io.docfed.store.mysql.amendment.WrittenTable;
@@ -39,6 +40,12 @@ final class WatchedTable {
   private final List<MappedTable> fragments = new ArrayList<>();
   private final List<DocumentCascade> documentCascades = new ArrayList<>();
 
+  /** The fragments of this table that have a join, by fragment index. */
+  private final Map<Integer, JoinedTable> joinedFragments = new TreeMap<>();
+
+  /** The joined collections whose header this table holds, by fragment index. */
+  private final Map<Integer, JoinedTable> joinedChildren = new TreeMap<>();
+
   /** By column index, a foreign key by which an update changes mapped rows that no event names. */
   private final Map<Integer, String> updateCascades = new TreeMap<>();
 
@@ -66,6 +73,16 @@ final class WatchedTable {
     table.columns().forEach(column -> newColumns.set(column.index()));
   }
 
+  /** The joined collection is a fragment of this table. */
+  void addJoin(int fragmentIndex, JoinedTable joined, WatchedTable header) {
+    joinedFragments.put(fragmentIndex, joined);
+    header.joinedChildren.put(fragmentIndex, joined);
+    for (Column column : joined.listLinkColumns()) {
+      header.oldColumns.set(column.index());
+      header.newColumns.set(column.index());
+    }
+  }
+
   void addDocumentCascade(DocumentCascade cascade) {
     if (!documentCascades.contains(cascade)) {
       documentCascades.add(cascade);
@@ -90,7 +107,7 @@ final class WatchedTable {
 
   /** Returns whether deleting a row changes the rows of a mapped table other than by its event. */
   boolean cascadesDeletes() {
-    return deleteCascade != null || !documentCascades.isEmpty();
+    return deleteCascade != null || !documentCascades.isEmpty() || !joinedChildren.isEmpty();
   }
 
   /** Returns whether a mapped value or a cascade depends on the column. */
@@ -141,7 +158,7 @@ final class WatchedTable {
     }
   }
 
-  void decodeRows(BinlogEvent event, List<CellFormat> formats, Consumer<ChangeEvent> consumer)
+  void decodeRows(BinlogEvent event, List<CellFormat> formats, Consumer<StreamEntry> consumer)
       throws IOException {
     EventType type = event.getType();
     if (type == EventType.PARTIAL_UPDATE_ROWS) {
@@ -166,13 +183,25 @@ final class WatchedTable {
       if (hasOldImage && rows.checksForeignKeys()) {
         applyCascades(before, after, consumer);
       }
+      for (JoinedTable joined : joinedChildren.values()) {
+        List<Column> columns = joined.listLinkColumns();
+        joined.emitLinkChange(selectCells(before, columns), selectCells(after, columns), consumer);
+      }
       for (MappedTable table : fragments) {
-        emitChange(table, before, after, consumer);
+        byte[][] oldKey = selectCells(before, table.listKeyColumns());
+        byte[][] cells = selectCells(after, table.columns());
+        JoinedTable joined = joinedFragments.get(table.getFragmentIndex());
+        if (joined == null) {
+          emitChange(
+              table, oldKey, cells, change -> consumer.accept(new StreamEntry.Event(change)));
+        } else {
+          joined.emitItemChange(oldKey, cells, consumer);
+        }
       }
     }
   }
 
-  private void applyCascades(byte[][] before, byte[][] after, Consumer<ChangeEvent> consumer) {
+  private void applyCascades(byte[][] before, byte[][] after, Consumer<StreamEntry> consumer) {
     if (after.length > 0) {
       updateCascades.forEach(
           (index, name) -> {
@@ -192,12 +221,16 @@ final class WatchedTable {
     for (DocumentCascade cascade : documentCascades) {
       byte[] identity = before[cascade.column().index()];
       if (identity != null) {
-        consumer.accept(createDelete(cascade.child(), identity));
+        JoinedTable joined = joinedChildren.get(cascade.child().getFragmentIndex());
+        consumer.accept(
+            joined == null
+                ? new StreamEntry.Event(createDelete(cascade.child(), identity))
+                : joined.createCascade(identity));
       }
     }
   }
 
-  private ChangeEvent createDelete(MappedTable child, byte[] identity) {
+  static ChangeEvent createDelete(MappedTable child, byte[] identity) {
     if (child.isHeader()) {
       return new ChangeEvent.Delete(child.mapper().decodeKey(new byte[][] {identity}));
     }
@@ -206,30 +239,27 @@ final class WatchedTable {
           child.mapper().decodeId(identity), child.getFragmentIndex());
     } catch (StoredValueException _) {
       throw new ContinuityException(
-          "a row of %s with an invalid id was deleted, and the binary log omits the cascade to its items"
-              .formatted(definition.name()));
+          "a document with an invalid id has lost its items in %s, which the binary log does not name"
+              .formatted(child.definition().name()));
     }
   }
 
   private static void emitChange(
-      MappedTable table, byte[][] before, byte[][] after, Consumer<ChangeEvent> consumer) {
-    RowKey oldKey =
-        before.length == 0
-            ? null
-            : table.mapper().decodeKey(selectCells(before, table.listKeyColumns()));
-    byte[][] cells = after.length == 0 ? NO_IMAGE : selectCells(after, table.columns());
-    RowKey newKey = after.length == 0 ? null : table.mapper().decodeKey(cells);
+      MappedTable table, byte[][] oldKeyCells, byte[][] cells, Consumer<ChangeEvent> consumer) {
+    RowKey oldKey = oldKeyCells.length == 0 ? null : table.mapper().decodeKey(oldKeyCells);
+    RowKey newKey = cells.length == 0 ? null : table.mapper().decodeKey(cells);
     if (oldKey != null && !oldKey.equals(newKey)) {
       consumer.accept(new ChangeEvent.Delete(oldKey));
     }
     if (newKey != null) {
       consumer.accept(
-          new ChangeEvent.Upsert(newKey, table.mapper().decodeRow(newKey, cells, Set.of())));
+          new ChangeEvent.Upsert(
+              newKey, table.mapper().decodeRow(newKey, cells, Set.of()), oldKey == null));
     }
   }
 
   private static byte[][] selectCells(byte[][] image, List<Column> columns) {
-    byte[][] cells = new byte[columns.size()][];
+    byte[][] cells = new byte[image.length == 0 ? 0 : columns.size()][];
     Arrays.setAll(cells, index -> image[columns.get(index).index()]);
     return cells;
   }

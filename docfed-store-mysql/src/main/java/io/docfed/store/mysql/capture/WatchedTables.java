@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.docfed.source.capture.LiveSources;
+import io.docfed.store.mysql.ControlConnection;
+import io.docfed.store.mysql.HeaderJoin;
 import io.docfed.store.mysql.MappedTable;
 import io.docfed.store.mysql.MysqlDatabase;
 import io.docfed.store.mysql.amendment.WrittenTable;
@@ -33,10 +35,22 @@ final class WatchedTables {
   private final boolean ignoresNameCase;
   private final Map<TableName, WatchedTable> tablesByName = new LinkedHashMap<>();
 
-  WatchedTables(List<MappedTable> mappedTables, boolean ignoresNameCase) {
+  /** The lookups of joins run on control. */
+  WatchedTables(
+      List<MappedTable> mappedTables, boolean ignoresNameCase, ControlConnection control) {
     this.mappedTables = mappedTables;
     this.ignoresNameCase = ignoresNameCase;
     mappedTables.forEach(table -> addTable(table.definition()).addFragment(table));
+    for (MappedTable table : mappedTables) {
+      HeaderJoin join = table.join();
+      if (join != null) {
+        addTable(table.definition())
+            .addJoin(
+                table.getFragmentIndex(),
+                new JoinedTable(table, control),
+                addTable(join.header().definition()));
+      }
+    }
   }
 
   private WatchedTable addTable(Table definition) {
@@ -132,7 +146,10 @@ final class WatchedTables {
         && key.columnNames().size() == 1
         && !child.cascadesDeletes()
         && child.listFragments().stream()
-            .allMatch(table -> table.columns().getFirst().equals(reference))
+            .allMatch(
+                table ->
+                    table.columns().getFirst().equals(reference)
+                        && joinsOnly(table, parent, target))
         && (reference.type().isInteger()
             || parent.listFragments().stream()
                 .anyMatch(
@@ -140,6 +157,13 @@ final class WatchedTables {
                         table.mapping().view().listsAllDocuments()
                             && table.isHeader()
                             && table.columns().getFirst().equals(target)));
+  }
+
+  /** Another table's key names no document of a joined collection. */
+  private static boolean joinsOnly(MappedTable table, WatchedTable parent, Column target) {
+    HeaderJoin join = table.join();
+    return join == null
+        || (parent.listFragments().contains(join.header()) && join.target().equals(target));
   }
 
   /** Returns a hash of all that decides how an event is read. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_32BE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.SqlText;
 import java.io.IOException;
@@ -26,6 +27,7 @@ public final class CharacterSets {
           "utf8", UTF_8, "utf8mb3", UTF_8, "utf8mb4", UTF_8, "ucs2", UTF_16BE, "utf16", UTF_16BE,
           "utf16le", UTF_16LE, "utf32", UTF_32BE);
   private static final int BYTE_VALUE_COUNT = 256;
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final char REPLACEMENT = '\uFFFD';
 
   /** Decodes one character set. */
@@ -61,6 +63,12 @@ public final class CharacterSets {
 
   private static @Nullable String decodeUnicode(byte[] bytes, Charset charset) {
     String text = new String(bytes, charset);
+    // Only this decoder takes a leading U+FEFF for a byte order mark, and removes it.
+    if (charset.equals(UTF_32BE)
+        && bytes.length >= Integer.BYTES
+        && Ints.fromByteArray(bytes) == BYTE_ORDER_MARK) {
+      text = BYTE_ORDER_MARK + text;
+    }
     return text.indexOf(REPLACEMENT) < 0 || Arrays.equals(text.getBytes(charset), bytes)
         ? text
         : null;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.docfed.store.mysql.protocol.ResultRow;
 import io.docfed.store.mysql.protocol.SqlText;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,11 +40,12 @@ public record Column(
   static Column read(int index, ResultRow row) {
     String sqlType = row.getText("Type");
     ColumnType type = ColumnType.forSqlName(sqlType.replaceFirst("(?s)[^a-z0-9].*", ""));
-    // MariaDB marks compressed columns and its old time formats with a comment.
+    // MariaDB marks compressed columns and its old time formats with a comment. Its queries omit
+    // the century of a year(2), and its log does not.
     return new Column(
         index,
         row.getText("Field"),
-        sqlType.endsWith("*/") ? ColumnType.OTHER : type,
+        sqlType.endsWith("*/") || sqlType.equals("year(2)") ? ColumnType.OTHER : type,
         sqlType,
         row.getText("Collation"),
         row.getText("Null").equals("YES"),
@@ -76,6 +79,17 @@ public record Column(
     Matcher matcher = ARGUMENTS.matcher(sqlType);
     String digits = matcher.find() ? matcher.group(argumentIndex + 1) : null;
     return digits == null ? 0 : Integer.parseInt(digits);
+  }
+
+  /**
+   * Returns what a stored FLOAT or DOUBLE means: the number with the declared scale, as the server
+   * prints it, or else the shortest digits that identify it, so that a FLOAT's 0.1 is 0.1.
+   */
+  public double roundStoredNumber(double stored) {
+    if (ARGUMENTS.matcher(sqlType).find()) {
+      return new BigDecimal(stored).setScale(getArgument(1), RoundingMode.HALF_EVEN).doubleValue();
+    }
+    return type == ColumnType.FLOAT ? Double.parseDouble(Float.toString((float) stored)) : stored;
   }
 
   /** Returns the labels of an ENUM or a SET. */

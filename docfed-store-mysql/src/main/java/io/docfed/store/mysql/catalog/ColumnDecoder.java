@@ -139,9 +139,7 @@ public final class ColumnDecoder implements RowMapper.Decoder<byte[]> {
         case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT, YEAR, BIT ->
             text.length() <= MAX_LONG_DIGITS ? (Object) Long.valueOf(text) : new BigDecimal(text);
         case DECIMAL -> expectsText ? text : new BigDecimal(text);
-        // The shortest digits that identify the value, so that a FLOAT's 0.1 reads as 0.1.
-        case FLOAT -> Double.valueOf(Float.toString((float) Double.parseDouble(text)));
-        case DOUBLE -> Double.valueOf(text);
+        case FLOAT, DOUBLE -> column.roundStoredNumber(Double.parseDouble(text));
         case ENUM -> decodeLabel(Integer.parseInt(text));
         case SET -> decodeLabels(Long.parseUnsignedLong(text));
         case DATE, DATETIME, TIMESTAMP -> decodeDate(text);

@@ -7,8 +7,8 @@ import io.docfed.model.id.IdList;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.RowMapper;
+import io.docfed.source.capture.StreamEntry.ItemChange;
 import io.docfed.source.mapping.FieldMapping;
-import io.docfed.store.postgresql.capture.StreamEntry.ItemChange;
 import io.docfed.store.postgresql.table.CatalogColumn;
 import io.docfed.store.postgresql.table.CatalogTable;
 import io.docfed.store.postgresql.table.ColumnDecoder;
@@ -171,7 +171,9 @@ final class CapturedTable {
     if (kind == ItemChange.Kind.DELETE) {
       return List.of(new ChangeEvent.Delete(key));
     }
-    ChangeEvent upsert = new ChangeEvent.Upsert(key, mapper.decodeRow(key, texts, omittedIndexes));
+    ChangeEvent upsert =
+        new ChangeEvent.Upsert(
+            key, mapper.decodeRow(key, texts, omittedIndexes), kind == ItemChange.Kind.INSERT);
     return kind == ItemChange.Kind.KEY_UPDATE
         ? List.of(new ChangeEvent.Delete(key), upsert)
         : List.of(upsert);

@@ -28,12 +28,6 @@ record LedgerTable(String name) {
         .formatted(name);
   }
 
-  void createIfAbsent(Connection connection) throws SQLException {
-    if (!exists(connection)) {
-      Sql.of("{}", formatCreate()).execute(connection);
-    }
-  }
-
   /** Returns what keeps the session's role from creating or writing the table, with the fix. */
   List<String> listProblems(Connection connection) throws SQLException {
     return Sql.of(
@@ -46,26 +40,29 @@ record LedgerTable(String name) {
         .queryStrings(connection);
   }
 
-  List<LedgerEntry> readEntries(Connection connection) throws SQLException {
-    return selectEntries(
-        connection, Sql.of("name < {}", Sql.bind(LedgerEntry.RECORD_PREFIX, "text")));
-  }
-
-  List<LedgerEntry> readRecords(Connection connection, String afterName) throws SQLException {
-    return selectEntries(
-        connection,
-        Sql.of(
-            "name > {} ORDER BY name LIMIT {}",
-            Sql.bind(afterName, "text"),
-            LedgerEntry.RECORDS_PER_PAGE));
-  }
-
-  private List<LedgerEntry> selectEntries(Connection connection, Sql condition)
+  List<LedgerEntry> readEntries(Connection connection, LedgerEntry.Range range)
       throws SQLException {
     return exists(connection)
-        ? Sql.of("SELECT name, detail FROM {} WHERE {}", name, condition)
+        ? Sql.of(
+                "SELECT name, detail FROM {} WHERE name > {} AND name < {} ORDER BY name LIMIT {}",
+                name,
+                Sql.bind(range.afterName(), "text"),
+                Sql.bind(range.beforeName(), "text"),
+                range.maxCount())
             .queryRows(connection, row -> new LedgerEntry(row.getString(1), row.getString(2)))
         : List.of();
+  }
+
+  /** Creates the table if it is absent, and runs {@link #tryUpdate} in a transaction of its own. */
+  boolean tryCommitUpdate(Connection connection, List<LedgerEntry> removed, List<LedgerEntry> added)
+      throws SQLException {
+    if (!exists(connection)) {
+      Sql.of("{}", formatCreate()).execute(connection);
+    }
+    Sql.of("BEGIN").execute(connection);
+    boolean isUpdated = tryUpdate(connection, removed, added);
+    Sql.of(isUpdated ? "COMMIT" : "ROLLBACK").execute(connection);
+    return isUpdated;
   }
 
   /** The connection is in a transaction, which the caller rolls back if the result is false. */

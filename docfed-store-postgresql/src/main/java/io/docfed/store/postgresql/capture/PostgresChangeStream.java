@@ -1,13 +1,13 @@
 package io.docfed.store.postgresql.capture;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Comparators;
 import io.docfed.model.Deadline;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.id.IdList;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
+import io.docfed.source.capture.EventQueue;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.TableScan;
 import io.docfed.store.postgresql.table.HeaderJoin;
@@ -16,9 +16,7 @@ import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
@@ -31,9 +29,6 @@ final class PostgresChangeStream implements ChangeStream {
   private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(2);
   private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_PENDING_XID_COUNT = 100_000;
-
-  /** Each round of a {@link JoinResolver} commits a barrier in the owner's database. */
-  private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);
 
   /**
    * The bound tables, and the position after which the stream delivers.
@@ -51,10 +46,7 @@ final class PostgresChangeStream implements ChangeStream {
   private final Start start;
   private final TableScan<ControlConnection> scan;
   private final PgOutputDecoder decoder;
-  private final Deque<ChangeEvent> events = new ArrayDeque<>();
-  private final JoinResolver resolver =
-      new JoinResolver(events::add, this::emitBarrier, Runtime.getRuntime().maxMemory() / 8);
-  private long nextRoundNanos = System.nanoTime();
+  private final EventQueue events;
 
   /** Delivered transactions that may still be invisible, as while they await a standby. */
   private final List<Integer> pendingXids = new ArrayList<>();
@@ -82,14 +74,15 @@ final class PostgresChangeStream implements ChangeStream {
         joinedTables.add(new JoinedTable(table, start.tables().getFirst(), join, control));
       }
     }
-    decoder =
-        new PgOutputDecoder(
-            start,
-            joinedTables,
-            joinedTables.isEmpty()
-                ? entry -> events.add(((StreamEntry.Event) entry).event())
-                : resolver::addEntry,
-            pendingXids::add);
+    events =
+        new EventQueue(
+            !joinedTables.isEmpty(),
+            this::emitBarrier,
+            () -> {
+              awaitVisibility();
+              return true;
+            });
+    decoder = new PgOutputDecoder(start, joinedTables, events::addEntry, pendingXids::add);
   }
 
   /** Waits until every transaction from before the slot's creation is visible or aborted. */
@@ -111,24 +104,18 @@ final class PostgresChangeStream implements ChangeStream {
 
   @Override
   public @Nullable ChangeEvent pollEvent(Duration timeout) {
-    while (events.isEmpty()) {
-      if (pendingXids.size() > MAX_PENDING_XID_COUNT) {
-        awaitVisibility();
-      }
-      if (resolver.canStartRound() && System.nanoTime() - nextRoundNanos >= 0) {
-        awaitVisibility();
-        resolver.startRound();
-        nextRoundNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
-      }
-      ByteBuffer message =
-          reader.pollMessage(
-              resolver.canStartRound() ? Comparators.min(timeout, ROUND_INTERVAL) : timeout);
-      if (message == null) {
-        return null;
-      }
+    return events.pollEvent(timeout, this::decodeNextMessage);
+  }
+
+  private boolean decodeNextMessage(Duration timeout) {
+    if (pendingXids.size() > MAX_PENDING_XID_COUNT) {
+      awaitVisibility();
+    }
+    ByteBuffer message = reader.pollMessage(timeout);
+    if (message != null) {
       decoder.decodeMessage(message);
     }
-    return events.remove();
+    return message != null;
   }
 
   @Override
@@ -240,7 +227,8 @@ final class PostgresChangeStream implements ChangeStream {
 
   @Override
   public List<LedgerEntry> readLedger() {
-    return control.call(ledger::readEntries);
+    return control.call(
+        connection -> ledger.readEntries(connection, LedgerEntry.Range.WITHOUT_RECORDS));
   }
 
   /** After a failover, the deposed primary may still serve the open connections. */

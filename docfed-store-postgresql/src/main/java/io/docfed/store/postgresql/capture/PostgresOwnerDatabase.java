@@ -6,6 +6,7 @@ import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.source.capture.OwnerDatabase;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.store.postgresql.LiveWriteCheck;
 import io.docfed.store.postgresql.MappedDatabase;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -37,6 +38,12 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
                   new Prerequisites(database, connection, slots, publication)
                       .bindCheckedTables(allowsAmendments));
       List<String> warnings = new ArrayList<>(control.call(slots::describeIdleSlots));
+      if (allowsAmendments) {
+        warnings.addAll(
+            control.call(
+                connection ->
+                    LiveWriteCheck.listWarnings(connection, database.bindTables(connection))));
+      }
       if (scansValues) {
         warnings.addAll(
             ScannedTable.createScan(control, control::createSibling, tables).listInvalidRows());

@@ -33,13 +33,18 @@ final class PostgresOwnerWriter implements OwnerWriter {
   /** A lock timeout, a deadlock, and the limit of max_prepared_transactions. */
   private static final Set<String> BUSY_STATES = Set.of("55P03", "40P01", "53200");
 
-  /** Counts the rows written to the given tables, and to those of other live sources. */
+  /**
+   * Counts the rows written to the given tables, and to those of other live sources. A TRUNCATE
+   * counts no rows, so the result also includes the numbers of the tables' files, which that
+   * changes.
+   */
   private static final String WRITE_COUNT_QUERY =
       """
       WITH RECURSIVE mapped(id) AS (SELECT unnest({})
         UNION SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE starts_with(pubname, 'docfed_')
         UNION SELECT inhrelid FROM pg_inherits JOIN mapped ON inhparent = id)
-      SELECT sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id))::bigint
+      SELECT sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)
+        + coalesce(pg_relation_filenode(id)::bigint, 0))::bigint
       FROM mapped""";
 
   /** The mapped tables, and a query for the rows that the session has written to mapped tables. */
@@ -79,6 +84,7 @@ final class PostgresOwnerWriter implements OwnerWriter {
     try {
       connection = takeConnection();
       Binding tables = bindTables(connection);
+      database.checkNoExternalCalls(connection, tables.tables());
       long lockKey = Hashing.farmHashFingerprint64().hashString(namePrefix + id, UTF_8).asLong();
       Sql.of("BEGIN; SELECT pg_advisory_xact_lock({})", Sql.bindLong(lockKey)).execute(connection);
       return new PostgresTransaction(this, connection, tables, id);
@@ -149,25 +155,13 @@ final class PostgresOwnerWriter implements OwnerWriter {
   }
 
   @Override
-  public List<LedgerEntry> readLedger() {
-    return call(ledger::readEntries);
-  }
-
-  @Override
-  public List<LedgerEntry> readRecords(String afterName) {
-    return call(connection -> ledger.readRecords(connection, afterName));
+  public List<LedgerEntry> readLedger(LedgerEntry.Range range) {
+    return call(connection -> ledger.readEntries(connection, range));
   }
 
   @Override
   public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
-    return call(
-        connection -> {
-          ledger.createIfAbsent(connection);
-          Sql.of("BEGIN").execute(connection);
-          boolean isUpdated = ledger.tryUpdate(connection, removed, added);
-          Sql.of(isUpdated ? "COMMIT" : "ROLLBACK").execute(connection);
-          return isUpdated;
-        });
+    return call(connection -> ledger.tryCommitUpdate(connection, removed, added));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql.capture;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
@@ -10,11 +11,15 @@ import io.docfed.model.change.RowKey;
 import io.docfed.model.change.RowSelection;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.store.postgresql.DerivedValues;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.OwnerSequences;
+import io.docfed.store.postgresql.table.HeaderJoin;
+import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -108,10 +113,32 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
   public boolean tryWriteRows(List<RowChange> changes) {
     return call(
         session -> {
-          WriteObserver observer = new WriteObserver(session, binding.writeCountQuery(), tables);
+          WriteObserver observer = new WriteObserver(session, selectBatchState(changes), tables);
           writeRows(session, changes, observer::writeInBatches);
           return observer.keepUnlessOtherRowsChanged();
         });
+  }
+
+  /**
+   * Returns the write count plus a hash of each surrogate key of an updated header. A trigger that
+   * changes one gives the document other items, without writing them.
+   */
+  private Sql selectBatchState(List<RowChange> changes) {
+    List<Sql> terms = Lists.newArrayList(Sql.of("({})", binding.writeCountQuery()));
+    boolean updatesHeader =
+        changes.stream()
+            .anyMatch(
+                change ->
+                    change.fragmentIndex() == Schema.HEADER_INDEX
+                        && change.before() != null
+                        && change.after() != null);
+    for (MappedTable table : binding.tables()) {
+      HeaderJoin join = table.getJoin();
+      if (updatesHeader && join != null) {
+        terms.add(Sql.of("coalesce(hashtext({}::text), 0)", join.selectReference(id)));
+      }
+    }
+    return Sql.of("SELECT {}", Sql.join(" + ", terms));
   }
 
   @Override
@@ -121,7 +148,8 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
           WriteObserver observer = new WriteObserver(session, binding.writeCountQuery(), tables);
           writeRows(
               session,
-              changes,
+              DerivedValues.resetValues(
+                  session, binding.tables().getFirst(), id, changes, this::listWrites),
               (writes, isLast) -> observer.writeOneByOne(writes, isLast, this::createRefusal));
           return true;
         });

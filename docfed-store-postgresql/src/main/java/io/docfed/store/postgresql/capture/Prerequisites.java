@@ -65,7 +65,10 @@ final class Prerequisites {
         (is_root AND row_security_active(r.oid),
           format('row security would hide rows of %s from the first load: ALTER ROLE %I BYPASSRLS;', name, current_user)),
         (is_root AND relkind IN ('r', 'p') AND NOT EXISTS (SELECT FROM indexes WHERE indrelid = r.oid AND names <@ keys),
-          format('no immediate unique index keeps the keys of %1$s distinct: CREATE UNIQUE INDEX ON %1$s (%2$s);', name, key_list)),
+          format(CASE WHEN EXISTS (SELECT FROM pg_partitioned_table, unnest(partattrs::int2[]) number
+              LEFT JOIN pg_attribute ON attrelid = r.oid AND attnum = number WHERE partrelid = r.oid AND (attname = ANY(keys)) IS NOT TRUE)
+            THEN '%1$s cannot be live: it is partitioned by other columns than (%2$s), so no index can keep those distinct'
+            ELSE 'no immediate unique index keeps the keys of %1$s distinct: CREATE UNIQUE INDEX ON %1$s (%2$s);' END, name, key_list)),
         (is_root AND relkind = 'p' AND NOT EXISTS (SELECT FROM indexes WHERE indrelid = r.oid AND indisprimary),
           format('a new partition of %1$s would have no replica identity, so that its updates would fail: ALTER TABLE %1$s ADD PRIMARY KEY (%2$s);', name, key_list)),
         (relkind IN ('r', 'p') AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM indexes WHERE indrelid = r.oid AND keys <@ names
@@ -115,7 +118,8 @@ final class Prerequisites {
   List<CapturedTable> bindCheckedTables(boolean checksWrites) throws SQLException {
     List<String> problems = new ArrayList<>(listServerProblems());
     List<CapturedTable> tables = new ArrayList<>();
-    for (MappedTable mapped : database.bindTables(connection)) {
+    List<MappedTable> mappedTables = database.bindTables(connection);
+    for (MappedTable mapped : mappedTables) {
       tables.add(CapturedTable.bind(connection, mapped));
       problems.addAll(
           listTableProblems(mapped, mapped.listKeyNames(), tables.getLast().listColumnNames()));
@@ -128,6 +132,7 @@ final class Prerequisites {
     }
     if (checksWrites) {
       problems.addAll(LedgerTable.forPublication(publication).listProblems(connection));
+      database.findExternalCall(connection, mappedTables).ifPresent(problems::add);
     }
     String statements = publication.formatMissingStatements(connection, tables);
     if (!statements.isEmpty() && !publication.isCreatable(connection, tables)) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnDecoder {
   private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
   private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
-  private static final int DATE_LENGTH = "2000-01-01".length();
+  private static final String BC_SUFFIX = " BC";
 
   private final FieldMapping mapping;
   private final Function<String, Object> parser;
@@ -104,12 +104,13 @@ public final class ColumnDecoder {
     return toFloat.applyAsDouble(rounded) == toFloat.applyAsDouble(printed) ? rounded : printed;
   }
 
-  private static LocalDateTime parseTime(String text) {
-    if (text.length() <= DATE_LENGTH || text.charAt(DATE_LENGTH) != ' ') {
-      throw new DateTimeException(text);
-    }
-    return LocalDateTime.parse(
-        text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1));
+  /** The local time of an instant in the years 1 to 9999 can be in the year before or after. */
+  static LocalDateTime parseTime(String text) {
+    String isoText =
+        text.startsWith("0001-") && text.endsWith(BC_SUFFIX)
+            ? "0000" + text.substring("0001".length(), text.length() - BC_SUFFIX.length())
+            : text.startsWith("10000-") ? "+" + text : text;
+    return LocalDateTime.parse(isoText.replace(' ', 'T'));
   }
 
   /** Throws a {@link StoredValueException} for a value that has no counterpart. */

@@ -219,6 +219,16 @@ public abstract class MappedColumn implements SqlField {
     return Sql.of("{} = {}", getValue(alias), operand.apply(getValueType()));
   }
 
+  /**
+   * Compares the column with a value of other. Two integers need no cast, which would keep the
+   * planner from looking up other's rows by its index.
+   */
+  public Sql matchValue(String alias, MappedColumn other, String expression) {
+    return getValueType().equals("bigint") && other.getValueType().equals("bigint")
+        ? Sql.of("{} = {}", getValue(alias), expression)
+        : matchExpression(alias, expression);
+  }
+
   /** Compares the column with an expression of its own family of types. */
   public Sql matchExpression(String alias, String expression) {
     return matchOperand(alias, type -> Sql.of("({})::{}", expression, type));

@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The table of one fragment, with a {@link SqlField} for each field of the view. Immutable. */
 public final class MappedTable {
-
   private final FragmentMapping mapping;
   private final CatalogTable catalog;
   private final @Nullable HeaderJoin join;
@@ -111,7 +110,7 @@ public final class MappedTable {
         : Sql.of(
             "EXISTS (SELECT FROM {} h WHERE {})",
             header.relation,
-            header.identity.matchExpression("h", identity.getValue("t")));
+            header.identity.matchValue("h", identity, identity.getValue("t")));
   }
 
   /** Throws SOURCE_ERROR if the table has no column that can hold the field. */
@@ -176,6 +175,11 @@ public final class MappedTable {
   /** Returns the item of a FROM clause that has the view's rows. */
   public Sql getSelectedRelation() {
     return selectedRelation;
+  }
+
+  /** Like {@link #getSelectedRelation}, for a statement that joins it to the selected headers. */
+  public Sql getRelationUnderHeader() {
+    return selectRows(isFiltered ? matchFilters("t", mapping.view().selection()) : Sql.TRUE);
   }
 
   /**

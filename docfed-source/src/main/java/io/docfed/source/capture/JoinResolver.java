@@ -1,14 +1,11 @@
-package io.docfed.store.postgresql.capture;
+package io.docfed.source.capture;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
-import io.docfed.model.value.Row;
-import io.docfed.source.capture.ChangeEvent;
-import io.docfed.source.capture.ContinuityException;
-import io.docfed.store.postgresql.capture.StreamEntry.ItemChange;
-import io.docfed.store.postgresql.capture.StreamEntry.Link;
-import io.docfed.store.postgresql.capture.StreamEntry.LinkChange;
+import io.docfed.source.capture.StreamEntry.ItemChange;
+import io.docfed.source.capture.StreamEntry.Link;
+import io.docfed.source.capture.StreamEntry.LinkChange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,11 +26,9 @@ import org.jspecify.annotations.Nullable;
  * the barrier backwards gives the state at each earlier entry. See journal/surrogate-keys.md. Does
  * no I/O of its own. For one thread.
  */
-final class JoinResolver {
-  private static final int ENTRY_OVERHEAD_BYTES = 256;
-
+public final class JoinResolver {
   /** A joined collection. A row is as in {@link ItemChange}. */
-  interface Table {
+  public interface Table {
     /** Returns the current identity of each of the references that a header has. */
     Map<String, String> readIdentities(Set<String> references);
 
@@ -57,6 +52,9 @@ final class JoinResolver {
 
     /** Likewise, for each other item that exists: the index of its next entry. */
     final HashBasedTable<String, String, Integer> nextEntryIndexes = HashBasedTable.create();
+
+    /** By reference: the index of its next cascade, before which it may have unknown items. */
+    final Map<String, Integer> nextCascadeIndexes = new HashMap<>();
   }
 
   /** The events of an entry, after which no commit may precede the entry at incompleteUntil. */
@@ -112,22 +110,12 @@ final class JoinResolver {
   }
 
   private void reserveBytes(StreamEntry entry) {
-    byteCount += estimateBytes(entry);
+    byteCount += entry.estimateBytes();
     if (byteCount > maxBytes) {
       throw new ContinuityException(
           "the changes that wait for the identities of joined items exceed %d MiB"
               .formatted(maxBytes >> 20));
     }
-  }
-
-  private static long estimateBytes(StreamEntry entry) {
-    return ENTRY_OVERHEAD_BYTES
-        + switch (entry) {
-          case ItemChange change -> new Row(change.texts()).estimateBytes();
-          case StreamEntry.Event(ChangeEvent.Upsert upsert) ->
-              upsert.row().values().estimateBytes();
-          default -> 0;
-        };
   }
 
   boolean canStartRound() {
@@ -181,7 +169,7 @@ final class JoinResolver {
     entries.subList(0, releasedCount).clear();
     committedCount -= releasedCount;
     incompleteUntil = Math.max(0, incompleteUntil - releasedCount);
-    byteCount = entries.stream().mapToLong(JoinResolver::estimateBytes).sum();
+    byteCount = entries.stream().mapToLong(StreamEntry::estimateBytes).sum();
     lookups.clear();
     token = null;
     hasReceivedToken = false;
@@ -218,6 +206,7 @@ final class JoinResolver {
             identity == null ? List.of() : change.table().convertChange(identity, change), 0);
       }
       case LinkChange change -> resolveLinkChange(change);
+      case StreamEntry.Cascade _ -> new Resolution(List.of(), 0);
     };
   }
 
@@ -238,12 +227,15 @@ final class JoinResolver {
     }
     return new Resolution(
         events,
-        lookup.nextEntryIndexes.row(link.reference()).values().stream().reduce(0, Math::max));
+        lookup.nextEntryIndexes.row(link.reference()).values().stream()
+            .reduce(lookup.nextCascadeIndexes.getOrDefault(link.reference(), 0), Math::max));
   }
 
   private void undoEntry(int index) {
     switch (entries.get(index)) {
       case StreamEntry.Event _ -> {}
+      case StreamEntry.Cascade(Table table, String reference) ->
+          getLookup(table).nextCascadeIndexes.put(reference, index);
       case LinkChange(Table table, Link before, Link after) -> {
         Map<String, String> identities = getLookup(table).identities;
         if (after != null) {

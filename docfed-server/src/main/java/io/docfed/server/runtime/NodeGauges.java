@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
-/** Publishes the disk space of every node. Only a scrape calls the nodes. */
-public record DiskGauges(List<Peer> peers) {
+/** Publishes whether each node answers, and its disk space. Only a scrape calls the nodes. */
+public record NodeGauges(List<Peer> peers) {
   private static final Duration MAX_AGE = Duration.ofSeconds(10);
 
   public void registerGauges(ServerMetrics metrics) {
@@ -20,6 +20,8 @@ public record DiskGauges(List<Peer> peers) {
     Map<String, ToLongFunction<DiskUsage>> gauges =
         Map.of("disk.free.bytes", DiskUsage::freeBytes, "disk.size.bytes", DiskUsage::totalBytes);
     for (Peer peer : peers) {
+      metrics.registerNodeGauge(
+          "up", peer.getNode(), () -> usages.get().containsKey(peer.getNode().name()) ? 1 : 0);
       gauges.forEach(
           (name, getter) ->
               metrics.registerNodeGauge(

@@ -1,4 +1,4 @@
-package io.docfed.store.postgresql.capture;
+package io.docfed.source.capture;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,12 +8,9 @@ import com.google.common.primitives.Ints;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Row;
-import io.docfed.source.capture.CapturedRow;
-import io.docfed.source.capture.ChangeEvent;
-import io.docfed.source.capture.ContinuityException;
-import io.docfed.store.postgresql.capture.StreamEntry.ItemChange;
-import io.docfed.store.postgresql.capture.StreamEntry.ItemChange.Kind;
-import io.docfed.store.postgresql.capture.StreamEntry.Link;
+import io.docfed.source.capture.StreamEntry.ItemChange;
+import io.docfed.source.capture.StreamEntry.ItemChange.Kind;
+import io.docfed.source.capture.StreamEntry.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -103,6 +100,10 @@ class JoinResolverTest {
         identities.put(after.reference(), after.identity());
       }
       log.add(new StreamEntry.LinkChange(this, before, after));
+      if (before != null && after == null && random.nextBoolean()) {
+        items.keySet().removeIf(key -> key.getFirst().equals(reference));
+        log.add(new StreamEntry.Cascade(this, reference));
+      }
     }
 
     void changeItem() {
@@ -147,7 +148,8 @@ class JoinResolverTest {
       return List.of(
           change.kind() == Kind.DELETE
               ? new ChangeEvent.Delete(key)
-              : new ChangeEvent.Upsert(key, CapturedRow.of(Row.of(change.texts()[2]))));
+              : new ChangeEvent.Upsert(
+                  key, CapturedRow.of(Row.of(change.texts()[2])), change.kind() == Kind.INSERT));
     }
 
     @Override
@@ -161,7 +163,10 @@ class JoinResolverTest {
 
     void applyEvent(ChangeEvent event) {
       switch (event) {
-        case ChangeEvent.Upsert upsert -> mirror.put(upsert.key(), upsert.row().values());
+        case ChangeEvent.Upsert upsert ->
+            assertThat(mirror.put(upsert.key(), upsert.row().values()) != null && upsert.isInsert())
+                .as("%s replaces a row", upsert)
+                .isFalse();
         case ChangeEvent.Delete delete -> mirror.remove(delete.key());
         case ChangeEvent.DeleteItems delete ->
             mirror.keySet().removeIf(key -> delete.id().equals(key.id()));
