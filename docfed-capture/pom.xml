@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.docfed</groupId>
     <artifactId>docfed</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>docfed-capture</artifactId>
   <description>Change data capture: turns the transactions of a live source into commits.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.docfed</groupId>
     <artifactId>docfed</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>docfed-definition</artifactId>
   <description>The versions of the cluster definition: their plans, their activation, and how nodes follow them.</description>

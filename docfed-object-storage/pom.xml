@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.docfed</groupId>
     <artifactId>docfed</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>docfed-object-storage</artifactId>
   <description>S3-compatible and encrypted storage, for backups and audit files.</description>

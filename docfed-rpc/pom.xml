@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.docfed</groupId>
     <artifactId>docfed</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>docfed-rpc</artifactId>
   <description>Transport and messages between nodes.</description>

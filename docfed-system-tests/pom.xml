@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.docfed</groupId>
     <artifactId>docfed</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>docfed-system-tests</artifactId>
   <description>Tests of whole federations, in one process and on real processes.</description>
