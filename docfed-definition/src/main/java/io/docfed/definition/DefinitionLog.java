@@ -2,8 +2,10 @@ package io.docfed.definition;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.definition.placement.PlacementLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import java.time.Instant;
@@ -67,8 +69,17 @@ public final class DefinitionLog {
       return active;
     }
     migrationCheck.checkFits(files.federation(), log.readMetadata(deadline));
-    log.putMetadata(
-        INITIAL_KEY, ClusterDefinition.createInitial(files, Instant.now()).encode(), deadline);
+    byte[] initial = ClusterDefinition.createInitial(files, Instant.now()).encode();
+    // No release that lacks definitions runs beside this one, so the cluster has this one's level.
+    log.updateMetadata(
+        metadata ->
+            metadata.containsKey(INITIAL_KEY)
+                ? Map.of()
+                : ImmutableMap.<String, Optional<byte[]>>builder()
+                    .put(INITIAL_KEY, Optional.of(initial))
+                    .putAll(PlacementLog.createFeatureLevelEdit(metadata))
+                    .buildOrThrow(),
+        deadline);
     return requireNonNull(findActive(deadline));
   }
 

@@ -1,18 +1,15 @@
 package io.docfed.definition;
 
+import io.docfed.commitlog.FeatureLevel;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What this build can do in a cluster with other releases. */
 public final class Release {
-  /**
-   * A release that adds a stored format or a call between nodes raises this number, and uses the
-   * addition only once the placement's feature level has reached it. It supports the level before.
-   */
-  public static final int FEATURE_LEVEL = 2;
+  public static final int FEATURE_LEVEL = FeatureLevel.SUPPORTED;
 
   /** The level from which shards are split, and ranges rolled over. */
-  public static final int RESHARD_LEVEL = 2;
+  public static final int RESHARD_LEVEL = FeatureLevel.RELEASE_0_3;
 
   private Release() {}
 

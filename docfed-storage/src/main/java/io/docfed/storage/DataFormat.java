@@ -2,7 +2,7 @@ package io.docfed.storage;
 
 /** The version of the commit log's directory and of backups. Each release opens all lower ones. */
 public final class DataFormat {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   private DataFormat() {}
 }

@@ -10,6 +10,7 @@ import io.docfed.cli.cluster.NodeProcesses;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.PlacementFile;
+import io.docfed.commitlog.FeatureLevel;
 import io.docfed.definition.Release;
 import io.docfed.definition.placement.AgentReport;
 import io.docfed.definition.placement.PlacementState;
@@ -128,7 +129,9 @@ final class NodeSupervisor {
         List.of(
             Objects.requireNonNullElse(
                 directory.path().resolve("nodes").toFile().list(), new String[0])),
-        placement == null ? List.of() : listStrayNodes(processes, nodes, placement),
+        placement == null || placement.rollout().featureLevel() < FeatureLevel.RELEASE_0_4
+            ? List.of()
+            : listStrayNodes(processes, nodes, placement),
         deletedNames,
         problems);
   }

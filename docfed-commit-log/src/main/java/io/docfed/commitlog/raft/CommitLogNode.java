@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.commitlog.FeatureLevel;
 import io.docfed.commitlog.client.MemberPeers;
 import io.docfed.commitlog.client.MemberRecord;
 import io.docfed.commitlog.protocol.LogNodeStatus;
@@ -36,6 +37,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -180,6 +182,12 @@ public final class CommitLogNode implements AutoCloseable {
       Future<?> _ =
           timer.scheduleWithFixedDelay(
               member::logDiskStall, 0, BACKOFF_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
+      Thread formatThread = Thread.startVirtualThread(() -> raiseFormatWithFeatureLevel(nodeName));
+      closers.push(
+          () -> {
+            formatThread.interrupt();
+            Uninterruptibles.joinUninterruptibly(formatThread);
+          });
       Routes routes = new Routes();
       member.addRoutes(routes);
       SnapshotCopyMonitor monitor =
@@ -203,6 +211,7 @@ public final class CommitLogNode implements AutoCloseable {
               CommitLogBackup.sendArchive(
                   call, stateMachine.getArchive(), store, directory, this::stopOnFailure));
       DiskUsage.addRoute(routes, directory);
+      FeatureLevel.addRoute(routes);
       if (memberFile != null) {
         memberFile.addRoute(routes);
       }
@@ -294,6 +303,21 @@ public final class CommitLogNode implements AutoCloseable {
         CommitLogNode.this.stopOnFailure(cause);
       }
     };
+  }
+
+  /** Returns once the directory has this release's format, or when the thread is interrupted. */
+  private void raiseFormatWithFeatureLevel(String nodeName) {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        if (stateMachine.getArchive().readFeatureLevel() >= FeatureLevel.SUPPORTED) {
+          LogDirectory.raiseFormat(directory, nodeName);
+          return;
+        }
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("Cannot raise the format of {} yet: {}", directory, e.getMessage());
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(BACKOFF_SAMPLE_MILLIS));
+    }
   }
 
   private boolean verifySnapshot(long index) {

@@ -15,11 +15,14 @@ final class LogDirectory {
   /** Exists while {@link #deleteData} runs. */
   private static final String DELETION_MARKER = "DELETING";
 
+  /** The format of release 0.3.0, which can open the directory until {@link #raiseFormat}. */
+  private static final int PREVIOUS_VERSION = DataFormat.VERSION - 1;
+
   private LogDirectory() {}
 
   /** Marks a new directory, or checks that an existing one belongs to this member. */
   static void prepare(Path directory, String nodeName) throws IOException {
-    String expected = formatMarker(DataFormat.VERSION, nodeName);
+    String expected = formatMarker(PREVIOUS_VERSION, nodeName);
     if (CommitLogBackup.isPartlyRestored(directory)) {
       throw new IOException("the restore of " + directory + " was interrupted: run it again");
     }
@@ -32,12 +35,14 @@ final class LogDirectory {
       String actual = new String(Files.readAllBytes(marker), UTF_8).strip();
       // Each version adds kinds of commands and keys, and reads the earlier ones as they are.
       // Their markers also list the members, which only the Raft log now has.
-      if (IntStream.rangeClosed(1, DataFormat.VERSION)
+      if (IntStream.rangeClosed(1, PREVIOUS_VERSION)
           .anyMatch(version -> actual.startsWith(formatMarker(version, nodeName) + " of ["))) {
         DurableFiles.writeString(marker, expected + "\n");
-      } else if (!actual.equals(expected)) {
+      } else if (!actual.equals(expected)
+          && !actual.equals(formatMarker(DataFormat.VERSION, nodeName))) {
         throw new IOException(
-            "%s says \"%s\", expected \"%s\"".formatted(marker, actual, expected));
+            "%s says \"%s\", expected \"%s\""
+                .formatted(marker, actual, formatMarker(DataFormat.VERSION, nodeName)));
       }
       return;
     }
@@ -46,6 +51,15 @@ final class LogDirectory {
       throw new IOException(marker + " is missing: empty the directory, and start the node again");
     }
     DurableFiles.writeString(marker, expected + "\n");
+  }
+
+  /** Makes the previous release refuse a log that may hold commands of this one. */
+  static void raiseFormat(Path directory, String nodeName) throws IOException {
+    String expected = formatMarker(DataFormat.VERSION, nodeName) + "\n";
+    Path marker = directory.resolve("FORMAT");
+    if (!Files.readString(marker).equals(expected)) {
+      DurableFiles.writeString(marker, expected);
+    }
   }
 
   /** Deletes a stopped member's data. After a crash, {@link #prepare} completes the deletion. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.ChangePart;
+import io.docfed.commitlog.FeatureLevel;
 import io.docfed.commitlog.ImportChunkId;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.capture.CaptureState;
@@ -306,6 +307,11 @@ public final class Archive {
   /** Returns the entries of one version, which is this archive's or a later one. */
   public Map<String, byte[]> readMetadata() {
     return readMetadataPage("", Long.MAX_VALUE).entries();
+  }
+
+  /** Returns the cluster's {@link FeatureLevel} as of this archive or a later one. */
+  public int readFeatureLevel() {
+    return FeatureLevel.read(readMetadataPage(FeatureLevel.KEY, 0).entries());
   }
 
   /** Like {@link #readMetadata}. Returns at most maxBytes from firstName on, or a single entry. */

@@ -3,6 +3,7 @@ package io.docfed.definition.host;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.commitlog.FeatureLevel;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.commitlog.client.MemberRecord;
 import io.docfed.definition.ClusterDefinition;
@@ -21,6 +22,7 @@ import io.docfed.model.config.ConfigException;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.DiskUsage;
+import io.docfed.rpc.Peer;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.RpcServer;
 import io.docfed.rpc.ServerCall;
@@ -108,6 +110,7 @@ public final class DefinitionHost implements AutoCloseable {
   public void start(Path dataDirectory, Routes ownRoutes, Role role) throws IOException {
     DiskUsage.addRoute(ownRoutes, dataDirectory);
     bootstrap.logMembers().addRoute(ownRoutes);
+    FeatureLevel.addRoute(ownRoutes);
     server =
         transport.listen(
             bootstrap.getNode(),
@@ -253,13 +256,37 @@ public final class DefinitionHost implements AutoCloseable {
     }
     NodeDefinition first = addOwnLearner(resolve(definition));
     active = first;
+    if (bootstrap.getNode().role() == Topology.Role.MEDIATOR) {
+      FeatureLevelRaiser raiser =
+          new FeatureLevelRaiser(
+              definitions.getCommitLog(), this::listClusterNodes, this::fetchFeatureLevel);
+      Thread.startVirtualThread(() -> raiser.runUntilRaised(lifetime));
+    }
     return first;
   }
 
+  /** Returns no nodes while the commit log's members change. */
+  private List<Topology.Node> listClusterNodes() {
+    List<Topology.Node> logMembers = definitions.getCommitLog().listKnownMembers();
+    return logMembers.isEmpty()
+        ? List.of()
+        : Stream.concat(
+                logMembers.stream(),
+                requireNonNull(active).topology().nodes().stream()
+                    .filter(node -> node.role() != Topology.Role.COMMIT_LOG))
+            .toList();
+  }
+
+  private int fetchFeatureLevel(Topology.Node node) {
+    try (Peer peer = transport.connect(node)) {
+      return FeatureLevel.fetchSupportedLevel(peer);
+    }
+  }
+
   private void checkFeatureLevel() throws IOException {
-    PlacementState placement = new PlacementLog(definitions.getCommitLog()).findState(lifetime);
     String problem =
-        placement == null ? null : Release.findIncompatibility(placement.rollout().featureLevel());
+        Release.findIncompatibility(
+            PlacementLog.readFeatureLevel(definitions.getCommitLog().readMetadata(lifetime)));
     if (problem != null) {
       throw new IOException(problem);
     }

@@ -1,5 +1,8 @@
 package io.docfed.definition.placement;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.docfed.rpc.Topology;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +16,8 @@ import java.util.stream.Stream;
  * @param featureLevel the highest that the agent's release supports
  * @param directoryNames the nodes that have files here, also those that it does not run
  * @param strayNodes former nodes that have a process or files here, and are not listed as retired,
- *     as on a machine that has returned with an old disk
+ *     as on a machine that has returned with an old disk. Empty below {@link
+ *     io.docfed.commitlog.FeatureLevel#RELEASE_0_4}
  * @param deletedNames the deletable nodes that have neither a process nor files here
  * @param problems what it or its controller cannot do now
  */
@@ -25,7 +29,8 @@ public record AgentReport(
     long freeBytes,
     Map<String, LocalNode> nodesByName,
     List<String> directoryNames,
-    List<Topology.Node> strayNodes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Topology.Node> strayNodes,
     List<String> deletedNames,
     List<String> problems) {
 

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.FeatureLevel;
 import io.docfed.definition.StoredJson;
 import io.docfed.model.Deadline;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,17 +24,29 @@ public record PlacementLog(CommitLog log) {
   /** The id of the log's history in which the state was written. */
   private static final String HISTORY_KEY = "cluster-placement-history";
 
+  /**
+   * The rollout number of the state that a cluster without agents stores only for its feature
+   * level, which a node of release 0.3.0 reads nowhere else.
+   */
+  private static final long NO_AGENTS_ROLLOUT_NUMBER = -1;
+
   /** Returns null in a cluster without agents. */
   public @Nullable PlacementState findState(Deadline deadline) {
     return decode(log.readMetadata(deadline));
   }
 
-  /** Returns the state, which is {@code initial} unless the log has one. */
+  /**
+   * Returns the state, which is {@code initial} at the cluster's feature level if the log has none.
+   */
   public PlacementState readOrInitialize(Supplier<PlacementState> initial, Deadline deadline) {
     PlacementState state = findState(deadline);
     if (state == null) {
       log.updateMetadata(
-          metadata -> metadata.containsKey(KEY) ? Map.of() : createEdit(initial.get()), deadline);
+          metadata ->
+              decode(metadata) != null
+                  ? Map.of()
+                  : createEdit(withRollout(initial.get(), 0, FeatureLevel.read(metadata))),
+          deadline);
       state = requireNonNull(findState(deadline));
     }
     return state;
@@ -74,6 +88,42 @@ public record PlacementLog(CommitLog log) {
     return edited;
   }
 
+  /** Returns the level that a starting node must support, which the controller raises first. */
+  public static int readFeatureLevel(Map<String, byte[]> metadata) {
+    PlacementState state = decodeStored(metadata);
+    return Math.max(
+        FeatureLevel.read(metadata), state == null ? 0 : state.rollout().featureLevel());
+  }
+
+  /**
+   * Returns the edit of {@code metadata} that gives the cluster the feature level of this build.
+   */
+  public static Map<String, Optional<byte[]>> createFeatureLevelEdit(Map<String, byte[]> metadata) {
+    int level = Math.max(FeatureLevel.read(metadata), FeatureLevel.SUPPORTED);
+    Map<String, Optional<byte[]>> edit = new HashMap<>();
+    edit.put(FeatureLevel.KEY, Optional.of(FeatureLevel.encode(level)));
+    if (decodeStored(metadata) == null) {
+      PlacementState empty =
+          PlacementState.createInitial(List.of(), PlacementState.RepairSettings.DEFAULT, level);
+      edit.put(
+          KEY, Optional.of(StoredJson.encode(withRollout(empty, NO_AGENTS_ROLLOUT_NUMBER, level))));
+    }
+    return edit;
+  }
+
+  private static PlacementState withRollout(PlacementState state, long number, int featureLevel) {
+    PlacementState.Builder next = state.toBuilder();
+    next.rollout = new PlacementState.Rollout(number, false, List.of(), featureLevel);
+    return next.build();
+  }
+
+  private static @Nullable PlacementState decodeStored(Map<String, byte[]> metadata) {
+    byte[] encoded = metadata.get(KEY);
+    PlacementState state =
+        encoded == null ? null : StoredJson.decode(encoded, PlacementState.class);
+    return state == null || state.rollout().number() == NO_AGENTS_ROLLOUT_NUMBER ? null : state;
+  }
+
   private Map<String, Optional<byte[]>> createEdit(PlacementState state) {
     return Map.of(
         KEY, Optional.of(StoredJson.encode(state)), HISTORY_KEY, Optional.of(encodeHistoryId()));
@@ -85,12 +135,8 @@ public record PlacementLog(CommitLog log) {
 
   /** A restore replaces the replicas that were current when a retired node became deletable. */
   private @Nullable PlacementState decode(Map<String, byte[]> metadata) {
-    byte[] encoded = metadata.get(KEY);
-    if (encoded == null) {
-      return null;
-    }
-    PlacementState state = StoredJson.decode(encoded, PlacementState.class);
-    if (Arrays.equals(metadata.get(HISTORY_KEY), encodeHistoryId())) {
+    PlacementState state = decodeStored(metadata);
+    if (state == null || Arrays.equals(metadata.get(HISTORY_KEY), encodeHistoryId())) {
       return state;
     }
     PlacementState.Builder restored = state.toBuilder();

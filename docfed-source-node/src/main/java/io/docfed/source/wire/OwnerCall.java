@@ -213,8 +213,8 @@ public sealed interface OwnerCall<R> {
     public record Report(List<String> lostLines, boolean isTruncated, List<String> newerLines) {
       public void write(ByteWriter output) {
         Codecs.writeList(output, lostLines, (line, _) -> output.writeString(line));
-        output.writeBoolean(isTruncated);
         Codecs.writeList(output, newerLines, (line, _) -> output.writeString(line));
+        output.writeBoolean(isTruncated);
       }
     }
 
@@ -223,16 +223,27 @@ public sealed interface OwnerCall<R> {
       output.writeByte(7);
       output.writeByte(action.ordinal());
       Codecs.writeList(output, versions, (version, _) -> output.writeVarLong(version));
-      output.writeBoolean(includesUnlisted);
       output.writeBoolean(keepsNewer);
+      output.writeBoolean(includesUnlisted);
     }
 
     @Override
     public Report readResult(Schema schema, ByteReader input) {
-      return new Report(
-          Codecs.readList(input, ByteReader::readString),
-          input.readBoolean(),
-          Codecs.readList(input, ByteReader::readString));
+      List<String> lostLines = Codecs.readList(input, ByteReader::readString);
+      List<String> newerLines = Codecs.readList(input, ByteReader::readString);
+      return new Report(lostLines, readAppendedFlag(input), newerLines);
+    }
+
+    private static Reconcile read(ByteReader input) {
+      Action action = Action.values()[input.readByte()];
+      List<Long> versions = Codecs.readList(input, ByteReader::readVarLong);
+      boolean keepsNewer = input.readBoolean();
+      return new Reconcile(action, versions, readAppendedFlag(input), keepsNewer);
+    }
+
+    /** Release 0.3.0 neither writes nor reads the last flag of the call and of its result. */
+    private static boolean readAppendedFlag(ByteReader input) {
+      return input.getRemaining() > 0 && input.readBoolean();
     }
   }
 
@@ -251,12 +262,7 @@ public sealed interface OwnerCall<R> {
       case 4 -> new CheckChanges(Codecs.readList(input, DocumentChange::read));
       case 5 -> new ListAffectedData(input.readString(), DocumentChange.read(input));
       case 6 -> new ListWriteRules();
-      case 7 ->
-          new Reconcile(
-              Reconcile.Action.values()[input.readByte()],
-              Codecs.readList(input, ByteReader::readVarLong),
-              input.readBoolean(),
-              input.readBoolean());
+      case 7 -> Reconcile.read(input);
       default -> throw new IllegalArgumentException("unknown tag " + tag + " of an OwnerCall");
     };
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,9 +59,9 @@ abstract class ReleaseCompatibilityTest {
 
     assertAnswers(expected);
     // The release must refuse a log that may now hold commands that it does not know.
-    assertThat(cluster.getDataDirectory().resolve("nodes/commit-log-1/data/FORMAT"))
-        .content()
-        .startsWith("commit-log format 3,");
+    Path marker = cluster.getDataDirectory().resolve("nodes/commit-log-1/data/FORMAT");
+    Polling.waitUntil(
+        "the log has format 4", () -> Files.readString(marker).startsWith("commit-log format 4,"));
     assertAnalystAnswer(expected, Files.readString(cluster.resolvePath("alice.token")));
     // The older snapshot is computed from the before-images that the release stored.
     JsonNode older = getAllOrders(fixture.readAnswers("backup-answers.json"));
