@@ -13,6 +13,8 @@ import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -108,6 +110,40 @@ class DefinitionTest {
     federation.applyDefinition(file);
     assertThat(client.sendPost("/v1/amendments", body).body()).isEqualTo(expected);
     assertThat(client.sendPost("/v1/amendments", body.replace('1', '2')).status()).isEqualTo(409);
+  }
+
+  @Test
+  void returnsTheFirstResultOfATransactionOrStatementThatIsResentAfterARename() throws Exception {
+    federation =
+        LocalFederation.start(
+            parseEdited(), List.of(Json.parse(ORDER), Json.parse(ORDER.replace("600", "601"))), 1);
+    ApiClient client = federation.getClient(0);
+    String body =
+        "{'amendment_id': 't', 'type': 'orders', 'amendments': [{'id': 600, 'set': {'quantity': 7}}, {'id': 601, 'set': {'total': 2}}]}"
+            .replace('\'', '"');
+    JsonNode expected = client.sendPost("/v1/transactions", body).requireSuccess();
+    String address = federation.getClusterFile().getNodes("mediator").getFirst().formatAddress(2);
+    try (Connection connection =
+        DriverManager.getConnection(
+            "jdbc:postgresql://" + address + "/docfed", "any", client.token())) {
+      String sql = "UPDATE orders SET quantity = quantity + 1";
+      String returning = sql + " RETURNING id";
+      WritableFederationTest.execute(connection, "SET amendment_id = 's'; " + sql);
+      WritableFederationTest.execute(connection, "SET amendment_id = 'r'; " + returning);
+      ObjectNode file = parseEdited("quantity", "amount");
+      file.putObject("renamed").put("quantity", "amount");
+      federation.applyDefinition(file);
+
+      assertThat(client.sendPost("/v1/transactions", body).body()).isEqualTo(expected);
+      assertThat(client.sendPost("/v1/transactions", body.replace('7', '8')).status())
+          .isEqualTo(409);
+      WritableFederationTest.execute(connection, "SET amendment_id = 's'");
+      assertThat(WritableFederationTest.execute(connection, sql)).isEqualTo(2);
+      WritableFederationTest.assertRefused(connection, sql, "42703", "quantity");
+      WritableFederationTest.execute(connection, "SET amendment_id = 'r'");
+      WritableFederationTest.assertRefused(connection, returning, "40003", "'r' has committed");
+      WritableFederationTest.assertRefused(connection, sql, "23505", "different body");
+    }
   }
 
   @Test

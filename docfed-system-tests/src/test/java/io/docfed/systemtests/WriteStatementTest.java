@@ -1,12 +1,16 @@
 package io.docfed.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.docfed.systemtests.fixture.Commands;
 import java.math.BigDecimal;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -37,6 +41,68 @@ class WriteStatementTest extends WritableFederationTest {
       assertThat(query(connection, "DELETE FROM orders WHERE id <= 2 RETURNING code || ?", "!"))
           .containsExactly("it's 1!", "it's 2!");
       assertThat(execute(connection, "DELETE FROM orders WHERE id <= 2")).isZero();
+    }
+  }
+
+  @Test
+  void returningReadsOnlyTheChangedDocument() throws SQLException {
+    try (Connection connection = connect()) {
+      execute(
+          connection,
+          "INSERT INTO orders (id, region, total, lines) VALUES (30, 'N', 1, '[{\"number\": 1, \"quantity\": 5}]')");
+      String update = "UPDATE orders o SET total = total + 1 WHERE id = 30 RETURNING ";
+      for (String subquery :
+          List.of(
+              "(SELECT old.total FROM orders old WHERE old.id = o.id)",
+              "(SELECT sum(total) FROM public.orders)",
+              "EXISTS (SELECT 1 FROM lines l WHERE l.id <> o.id)",
+              "(SELECT count(*) FROM lines)")) {
+        assertRefused(connection, update + subquery, "0A000", "subquery in RETURNING");
+      }
+      assertThat(query(connection, update + "total + (SELECT sum(quantity) FROM o.lines)"))
+          .containsExactly("7.00");
+      assertThat(query(connection, update + "(SELECT count(*) FROM lines l WHERE l.id = o.id)"))
+          .containsExactly("1");
+    }
+  }
+
+  @Test
+  void returningDoesNotFixTheSnapshotOfLaterStatements() throws SQLException {
+    try (Connection connection = connect()) {
+      insertOrders(connection, 40, 2);
+      execute(connection, "SET default_transaction_isolation = 'repeatable read'");
+
+      assertRefused(
+          connection,
+          "DELETE FROM orders WHERE id = 40 RETURNING id; DELETE FROM orders WHERE id = 41 RETURNING id; SELECT 1 / count(*) FROM orders WHERE id IN (40, 41)",
+          "22012",
+          "2 write statements");
+    }
+  }
+
+  @Test
+  void errorOfABatchLocatesTheFailedStatement() throws SQLException {
+    try (Connection connection = connect();
+        PreparedStatement update =
+            connection.prepareStatement("UPDATE orders SET region = ? WHERE id = ?")) {
+      insertOrders(connection, 45, 1);
+      int failingIndex = 300;
+      for (int index = 0; index <= failingIndex; index++) {
+        update.setString(1, index == failingIndex ? null : "N");
+        // Most of them find no document.
+        update.setLong(2, index % 10 == 0 ? 45 : 46);
+        update.addBatch();
+      }
+
+      BatchUpdateException failure =
+          catchThrowableOfType(BatchUpdateException.class, update::executeBatch);
+
+      long confirmedCount =
+          Arrays.stream(failure.getUpdateCounts()).filter(count -> count >= 0).count();
+      assertThat(failure.getNextException().getMessage())
+          .contains(
+              "(%d write statements of this request".formatted(failingIndex - confirmedCount),
+              "earlier requests");
     }
   }
 

@@ -166,7 +166,7 @@ public final class AmendmentCoordinator implements AmendmentService {
                 result instanceof PendingAmendment.Refused(DocfedException error)
                         && error.getCode() == ErrorCode.SOURCE_UNREACHABLE
                     ? new AmendmentOutcome.Aborted(error)
-                    : outcomes.resolveResult(request.info(), result));
+                    : outcomes.resolveResult(OutcomeResolver.Request.of(request.info()), result));
           }
         });
   }
@@ -294,12 +294,14 @@ public final class AmendmentCoordinator implements AmendmentService {
           new PendingAmendment(
               request, guard, head.get(), Math.min(maxEpoch, head.get().epoch()), reader);
     } catch (DocfedException e) {
-      return outcomes.refuseRequest(request.info(), checkDefinition(e, smallBody, maxEpoch));
+      return outcomes.refuseRequest(
+          OutcomeResolver.Request.of(request.info()), checkDefinition(e, smallBody, maxEpoch));
     }
     if (smallBody == null) {
       amendment.maxBatchSize = 1;
     }
-    return outcomes.resolveResult(request.info(), runAmendment(amendment, smallBody));
+    return outcomes.resolveResult(
+        OutcomeResolver.Request.of(request.info()), runAmendment(amendment, smallBody));
   }
 
   /**
@@ -408,7 +410,7 @@ public final class AmendmentCoordinator implements AmendmentService {
   }
 
   public TransactionCoordinator getTransactions() {
-    return new TransactionCoordinator(context, documents, queues, this::getGuard);
+    return new TransactionCoordinator(context, documents, queues, leases, this::getGuard);
   }
 
   private PolicyGuard getGuard(Principal principal) {

@@ -1,5 +1,7 @@
 package io.docfed.mediator.amendment;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.model.Deadline;
 import io.docfed.model.id.DocumentId;
@@ -16,11 +18,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a slow amendment pause the other mediators' amendments of its document. The log accepts the
- * first of two conflicting commits, so a stream of quick ones would otherwise starve it. A lease
- * only saves retries: the log's conflict check keeps any disagreement safe. Thread-safe.
+ * Lets a slow amendment pause all transactions, and the other mediators' amendments, of its
+ * document. The log accepts the first of two conflicting commits, so a stream of quick ones would
+ * otherwise starve it. A lease only saves retries: the log's conflict check keeps any disagreement
+ * safe. Thread-safe.
  */
 final class DocumentLeases {
   static final int METHOD = 205;
@@ -36,6 +42,9 @@ final class DocumentLeases {
   private final Set<DocumentId> leasedIds = ConcurrentHashMap.newKeySet();
   private final Set<DocumentId> runningIds = ConcurrentHashMap.newKeySet();
 
+  /** The documents of the transactions whose commit is in transit. */
+  private final Multiset<DocumentId> committingIds = ConcurrentHashMultiset.create();
+
   DocumentLeases(String ownName, List<Peer> otherMediators) {
     this.ownName = ownName;
     this.otherMediators = otherMediators;
@@ -45,6 +54,7 @@ final class DocumentLeases {
   void acquire(DocumentId id, Duration duration) {
     leasedIds.add(id);
     sendLease(id, duration).exceptionally(_ -> null).join();
+    waitWhile(() -> committingIds.contains(id), Deadline.after(CALL_TIMEOUT));
   }
 
   void release(DocumentId id) {
@@ -85,9 +95,9 @@ final class DocumentLeases {
                 ? lease
                 : earlier);
     foreignLeases.values().removeIf(any -> any.expiry().isExpired());
-    while (isPaused(id) && runningIds.contains(id) && !call.getDeadline().isExpired()) {
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-    }
+    waitWhile(
+        () -> isPaused(id) && (runningIds.contains(id) || committingIds.contains(id)),
+        call.getDeadline());
     return new byte[0];
   }
 
@@ -106,6 +116,47 @@ final class DocumentLeases {
       if (deadline.isExpired()) {
         return;
       }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * Returns the result of a transaction's commit, or null without running it if an amendment at any
+   * mediator has the lease of one of its documents.
+   */
+  <T> @Nullable T commitUnlessLeased(List<DocumentId> ids, Supplier<@Nullable T> commit) {
+    committingIds.addAll(ids);
+    try {
+      return ids.stream().anyMatch(this::isLeased) ? null : commit.get();
+    } finally {
+      ids.forEach(committingIds::remove);
+    }
+  }
+
+  /**
+   * Waits until none of the documents is leased, and returns whether one was. Throws OVERLOADED
+   * after the timeout, and TIMEOUT at the deadline.
+   */
+  boolean awaitRelease(List<DocumentId> ids, Duration timeout, Deadline deadline) {
+    Deadline expiry = Deadline.after(timeout);
+    boolean hasWaited = false;
+    for (DocumentId id : ids) {
+      hasWaited |= isLeased(id);
+      waitWhile(() -> isLeased(id) && !deadline.isExpired(), expiry);
+      deadline.check();
+      if (expiry.isExpired() && isLeased(id)) {
+        throw Refusals.createBusy(id);
+      }
+    }
+    return hasWaited;
+  }
+
+  private boolean isLeased(DocumentId id) {
+    return leasedIds.contains(id) || isPaused(id);
+  }
+
+  private static void waitWhile(BooleanSupplier condition, Deadline deadline) {
+    while (condition.getAsBoolean() && !deadline.isExpired()) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
   }

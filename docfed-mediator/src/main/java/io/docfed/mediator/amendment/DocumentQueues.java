@@ -139,9 +139,7 @@ final class DocumentQueues {
         lastCommits.accumulateAndGet(getStripe(id), number, Math::max);
       }
       if (!amendment.isDone() && amendment.retryDeadline.isExpired()) {
-        amendment.refuse(
-            new DocfedException(
-                ErrorCode.OVERLOADED, "other amendments kept document " + id + " busy"));
+        amendment.refuse(Refusals.createBusy(id));
       }
     }
     waiting.removeIf(PendingAmendment::isDone);

@@ -6,20 +6,36 @@ import io.docfed.commitlog.CommitLog;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the result of an attempt into an outcome that is final, by asking the log. Thread-safe. */
 record OutcomeResolver(CommitLog log, AmendmentWriter writer) {
-  AmendmentOutcome resolveResult(AmendmentInfo info, PendingAmendment.Result result) {
-    String amendmentId = info.amendmentId();
+  private static final String INCOMPARABLE_BODIES =
+      "its amendment_id has committed, but the bodies cannot be compared";
+
+  /**
+   * What distinguishes a resend from a reused id.
+   *
+   * @param isBodyOf tests the commit that has the id. It throws a DocfedException if it cannot
+   */
+  record Request(String amendmentId, Predicate<Commit.Amendment> isBodyOf) {
+    static Request of(AmendmentInfo info) {
+      return new Request(
+          info.amendmentId(), commit -> commit.info().bodyHash().equals(info.bodyHash()));
+    }
+  }
+
+  AmendmentOutcome resolveResult(Request request, PendingAmendment.Result result) {
+    String amendmentId = request.amendmentId();
     return switch (result) {
       case PendingAmendment.Accepted(long number) -> new AmendmentOutcome.Committed(number);
       case PendingAmendment.Unknown() -> new AmendmentOutcome.Pending();
-      case PendingAmendment.Refused(DocfedException error) -> refuseRequest(info, error);
+      case PendingAmendment.Refused(DocfedException error) -> refuseRequest(request, error);
       case PendingAmendment.Duplicate _, PendingAmendment.Fenced _ ->
           resolveOutcome(
-              info,
+              request,
               () -> log.findAmendment(amendmentId, Deadline.createUnlimited()),
               new DocfedException(
                   ErrorCode.COMMIT_LOG_UNAVAILABLE,
@@ -31,21 +47,20 @@ record OutcomeResolver(CommitLog log, AmendmentWriter writer) {
    * An earlier attempt may have committed, or may still be running: the abort determines the
    * outcome in both cases.
    */
-  AmendmentOutcome refuseRequest(AmendmentInfo info, DocfedException error) {
+  AmendmentOutcome refuseRequest(Request request, DocfedException error) {
     if (error.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE) {
       return new AmendmentOutcome.Pending();
     }
-    String amendmentId = info.amendmentId();
-    return resolveOutcome(info, () -> writer.abortUnlessCommitted(amendmentId), error);
+    return resolveOutcome(request, () -> writer.abortUnlessCommitted(request.amendmentId()), error);
   }
 
   /** A statement may find nothing to change because an earlier run of it has committed. */
-  AmendmentOutcome resolveEmpty(AmendmentInfo info) {
-    return resolveOutcome(info, () -> writer.abortUnlessCommitted(info.amendmentId()), null);
+  AmendmentOutcome resolveEmpty(Request request) {
+    return resolveOutcome(request, () -> writer.abortUnlessCommitted(request.amendmentId()), null);
   }
 
   private static AmendmentOutcome resolveOutcome(
-      AmendmentInfo info,
+      Request request,
       Supplier<Commit.@Nullable Amendment> lookup,
       @Nullable DocfedException errorIfAbsent) {
     Commit.Amendment commit;
@@ -57,9 +72,13 @@ record OutcomeResolver(CommitLog log, AmendmentWriter writer) {
     if (commit == null) {
       return new AmendmentOutcome.Aborted(errorIfAbsent);
     }
-    return commit.info().bodyHash().equals(info.bodyHash())
-        ? new AmendmentOutcome.Committed(commit.getNumber())
-        : ResendCheck.refuseReusedId(info.amendmentId());
+    try {
+      return request.isBodyOf().test(commit)
+          ? new AmendmentOutcome.Committed(commit.getNumber())
+          : ResendCheck.refuseReusedId(request.amendmentId());
+    } catch (DocfedException e) {
+      return createInconclusiveRefusal(e, INCOMPARABLE_BODIES);
+    }
   }
 
   /**
@@ -76,9 +95,13 @@ record OutcomeResolver(CommitLog log, AmendmentWriter writer) {
       }
       reason =
           status instanceof AmendmentOutcome.Committed
-              ? "its amendment_id has committed, but the bodies cannot be compared"
+              ? INCOMPARABLE_BODIES
               : "the outcome of its amendment_id is unknown: retry later";
     }
+    return createInconclusiveRefusal(error, reason);
+  }
+
+  private static AmendmentOutcome createInconclusiveRefusal(DocfedException error, String reason) {
     return new AmendmentOutcome.Aborted(
         new DocfedException(ErrorCode.OVERLOADED, error.getMessage() + "; " + reason, error));
   }

@@ -28,7 +28,7 @@ final class PendingAmendment {
   record Unknown() implements Result {}
 
   /** After this time in the queue or in retries, a request is refused as overloaded. */
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
 
   /** For how long a request is retried while an owner's locks or changes are in its way. */
   private static final Duration LIVE_RETRY_TIMEOUT = Duration.ofSeconds(3);

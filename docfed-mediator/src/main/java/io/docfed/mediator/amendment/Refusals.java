@@ -45,4 +45,9 @@ final class Refusals {
   static String describeKey(Fragment collection, Object key) {
     return FieldFilter.In.of(collection.getKeyField(), key).toString();
   }
+
+  static DocfedException createBusy(DocumentId id) {
+    return new DocfedException(
+        ErrorCode.OVERLOADED, "other amendments kept document " + id + " busy");
+  }
 }

@@ -78,7 +78,7 @@ record ResendCheck(CommitLog log, EarlierFederations earlierFederations) {
   }
 
   /** Returns null unless the body is a JSON object with a valid amendment_id. */
-  private static @Nullable String findId(byte[] body) {
+  static @Nullable String findId(byte[] body) {
     try (JsonParser parser = JsonInput.MAPPER.createParser(body)) {
       parser.nextToken();
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {

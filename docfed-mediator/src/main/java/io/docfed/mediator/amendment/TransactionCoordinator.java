@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogHead;
 import io.docfed.mediator.access.Principal;
@@ -15,8 +16,10 @@ import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.MemoryReservation;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentParser;
+import io.docfed.model.schema.Schema;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,11 +37,13 @@ public final class TransactionCoordinator {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int BYTES_PER_DOCUMENT = 1024;
+  private static final int HEAP_BYTES_PER_BODY_BYTE = 4;
 
   private final CoordinatorContext context;
   private final CommitLog log;
   private final DocumentParser documents;
   private final DocumentQueues queues;
+  private final DocumentLeases leases;
   private final OutcomeResolver outcomes;
   private final Function<Principal, PolicyGuard> guards;
 
@@ -46,11 +51,13 @@ public final class TransactionCoordinator {
       CoordinatorContext context,
       DocumentParser documents,
       DocumentQueues queues,
+      DocumentLeases leases,
       Function<Principal, PolicyGuard> guards) {
     this.context = context;
     log = context.log();
     this.documents = documents;
     this.queues = queues;
+    this.leases = leases;
     outcomes = new OutcomeResolver(log, context.writer());
     this.guards = guards;
   }
@@ -71,30 +78,81 @@ public final class TransactionCoordinator {
         throw change;
       }
       return outcomes.refuseRequest(
-          run.createInfo(AmendmentInfo.Kind.UPDATE),
+          run.request,
           // Only a query may time out. The abort makes this refusal final.
-          e.getCode() == ErrorCode.TIMEOUT && plan.statementHash == null
+          e.getCode() == ErrorCode.TIMEOUT && plan.statement == null
               ? new DocfedException(ErrorCode.OVERLOADED, e.getMessage(), e)
               : e);
+    } finally {
+      run.discardWriter();
     }
+  }
+
+  /** Refuses a body that exceeds the request's memory limit, of which the start has been read. */
+  public AmendmentOutcome refuseOversizedBody(byte[] start, DocfedException error) {
+    return outcomes.refuseOversizedBody(ResendCheck.findId(start), error);
   }
 
   private final class Run {
     private final TransactionPlan plan;
     private final Principal user;
     private final QueryContext limits;
-    private HashCode hash;
+    private final OutcomeResolver.Request request;
     private @Nullable TransactionWriter writer;
+
+    /** Null until the bodies have been parsed. */
+    private @Nullable HashCode hash;
 
     Run(TransactionPlan plan, Principal user, QueryContext limits) {
       this.plan = plan;
       this.user = user;
       this.limits = limits;
-      hash = requireNonNullElse(plan.statementHash, HashCode.fromInt(0));
+      request = new OutcomeResolver.Request(plan.amendmentId, this::isBodyOf);
     }
 
-    AmendmentInfo createInfo(AmendmentInfo.Kind kind) {
-      return new AmendmentInfo(plan.amendmentId, hash, kind, user.name(), plan.reason);
+    private boolean isBodyOf(Commit.Amendment commit) {
+      AmendmentInfo info = commit.info();
+      if (plan.statement != null) {
+        // One text selects other documents for another user. The reason is a setting of the
+        // session,
+        // which a repetition in a new session lacks.
+        return info.user().equals(user.name())
+            && info.bodyHash().equals(RequestHash.combine(info.reason(), List.of(plan.statement)));
+      }
+      return info.bodyHash().equals(hash) || info.bodyHash().equals(findHashAt(commit.getNumber()));
+    }
+
+    /**
+     * Returns the hash of a fixed plan under a commit's definition, or null if it is invalid there.
+     */
+    private @Nullable HashCode findHashAt(long commitNumber) {
+      Federation federation =
+          requireNonNullElse(
+              context.earlierFederations().findAt(commitNumber), context.federation());
+      DocumentParser parser = new DocumentParser(federation);
+      List<byte[]> hashes = new ArrayList<>();
+      try (MemoryReservation memory = createReservation()) {
+        for (byte[] body : plan.bodyReader.apply(commitNumber)) {
+          memory.setByteCount((long) HEAP_BYTES_PER_BODY_BYTE * body.length);
+          try (AmendmentRequest member = parseBody(body, federation.getSchema(), parser)) {
+            hashes.add(member.info().bodyHash().asBytes());
+          } catch (DocfedException _) {
+            return null;
+          }
+        }
+      }
+      return RequestHash.combine(plan.reason, hashes);
+    }
+
+    void discardWriter() {
+      if (writer != null) {
+        writer.close();
+        writer = null;
+      }
+    }
+
+    private MemoryReservation createReservation() {
+      return new MemoryReservation(limits.getGovernor()::changeMemory, BYTES_PER_DOCUMENT);
     }
 
     AmendmentOutcome runAttempts() {
@@ -106,25 +164,25 @@ public final class TransactionCoordinator {
         long byteCount = bodies.stream().mapToLong(body -> body.length).sum();
         TransactionPlan.checkSize(bodies.size(), byteCount);
         if (bodies.isEmpty()) {
-          return outcomes.resolveEmpty(createInfo(AmendmentInfo.Kind.UPDATE));
+          return outcomes.resolveEmpty(request);
         }
         List<AmendmentRequest> requests = new ArrayList<>();
         PendingAmendment.Result result;
-        try (MemoryReservation memory =
-            new MemoryReservation(limits.getGovernor()::changeMemory, BYTES_PER_DOCUMENT)) {
-          memory.setByteCount(4 * byteCount + (long) BYTES_PER_DOCUMENT * bodies.size());
+        try (MemoryReservation memory = createReservation()) {
+          memory.setByteCount(
+              HEAP_BYTES_PER_BODY_BYTE * byteCount + (long) BYTES_PER_DOCUMENT * bodies.size());
           parseBodies(bodies, requests);
           result = runAttempt(requests, bodies, head);
         } finally {
-          for (AmendmentRequest request : requests) {
-            request.close();
-            request.storedItemMemory().close();
+          for (AmendmentRequest member : requests) {
+            member.close();
+            member.storedItemMemory().close();
           }
         }
         if (result instanceof PendingAmendment.Refused(DocfedException error)) {
           throw error;
         } else if (result != null) {
-          return outcomes.resolveResult(createInfo(AmendmentInfo.Kind.UPDATE), result);
+          return outcomes.resolveResult(request, result);
         } else if (attemptCount > 1 && retryDeadline.isExpired()) {
           throw new DocfedException(
               ErrorCode.VERSION_CONFLICT,
@@ -134,59 +192,65 @@ public final class TransactionCoordinator {
       }
     }
 
+    private AmendmentRequest parseBody(byte[] body, Schema schema, DocumentParser rows) {
+      RequestParser parser = new RequestParser(schema, rows, limits.getGovernor()::changeMemory);
+      parser.setMemberOf(plan.amendmentId);
+      try {
+        return parser.parse(new ByteArrayInputStream(body), user.name());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
     private void parseBodies(List<byte[]> bodies, List<AmendmentRequest> requests) {
       Set<DocumentId> ids = new HashSet<>();
       for (byte[] body : bodies) {
-        RequestParser parser =
-            new RequestParser(
-                context.federation().getSchema(), documents, limits.getGovernor()::changeMemory);
-        parser.setMemberOf(plan.amendmentId);
         try {
-          requests.add(parser.parse(new ByteArrayInputStream(body), user.name()));
+          requests.add(parseBody(body, context.federation().getSchema(), documents));
         } catch (DocfedException e) {
           throw new DocfedException(
               e.getCode(),
               "%s %d: %s"
                   .formatted(
-                      plan.statementHash == null ? "amendment" : "row",
+                      plan.statement == null ? "amendment" : "row",
                       requests.size() + 1,
                       e.getMessage()),
               e);
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
         }
         if (!ids.add(requests.getLast().id())) {
           throw new DocfedException(
-              plan.statementHash == null ? ErrorCode.INVALID_REQUEST : ErrorCode.ALREADY_EXISTS,
+              plan.statement == null ? ErrorCode.INVALID_REQUEST : ErrorCode.ALREADY_EXISTS,
               "document " + requests.getLast().id() + " is listed twice");
         }
       }
-      if (plan.statementHash == null) {
-        hash =
-            RequestHash.combine(
-                plan.reason,
-                Lists.transform(requests, request -> request.info().bodyHash().asBytes()));
-      }
+      HashCode planHash =
+          RequestHash.combine(
+              plan.reason,
+              plan.statement != null
+                  ? List.of(plan.statement)
+                  : Lists.transform(requests, member -> member.info().bodyHash().asBytes()));
+      hash = planHash;
       requests.replaceAll(
-          request ->
+          member ->
               new AmendmentRequest(
-                  createInfo(request.info().kind()),
-                  request.id(),
-                  request.expectedVersion(),
-                  request.operation(),
-                  request.storedItemMemory()));
+                  new AmendmentInfo(
+                      plan.amendmentId, planHash, member.info().kind(), user.name(), plan.reason),
+                  member.id(),
+                  member.expectedVersion(),
+                  member.operation(),
+                  member.storedItemMemory()));
     }
 
     /** Returns null if another attempt is needed. */
     private PendingAmendment.@Nullable Result runAttempt(
         List<AmendmentRequest> requests, List<byte[]> bodies, LogHead head) {
       PolicyGuard guard = guards.apply(user);
-      requests.forEach(request -> guard.checkOperation(request.operation()));
+      requests.forEach(member -> guard.checkOperation(member.operation()));
       AmendmentRequest first = requests.getFirst();
       try {
         if (requests.size() > 1) {
           if (writer == null) {
-            writer = new TransactionWriter(context, guard, head.snapshot(), limits);
+            writer = new TransactionWriter(context, leases, guard, head.snapshot(), limits);
           }
           return writer.runAttempt(requests, bodies, head.snapshot(), plan.epoch);
         }
@@ -200,12 +264,12 @@ public final class TransactionCoordinator {
         return result;
       } catch (DocfedException e) {
         boolean isOutdatedRow =
-            plan.statementHash != null
+            plan.statement != null
                 && first.expectedVersion() != null
                 && (e.getCode() == ErrorCode.VERSION_CONFLICT
                     || e.getCode() == ErrorCode.NOT_FOUND);
         if (isOutdatedRow || e.getCode() == ErrorCode.SNAPSHOT_EXPIRED) {
-          writer = null;
+          discardWriter();
           return null;
         }
         throw e;

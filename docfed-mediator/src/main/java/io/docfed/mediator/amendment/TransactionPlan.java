@@ -1,6 +1,5 @@
 package io.docfed.mediator.amendment;
 
-import com.google.common.hash.HashCode;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.util.List;
@@ -16,7 +15,10 @@ public final class TransactionPlan {
 
   final String amendmentId;
   final @Nullable String reason;
-  final @Nullable HashCode statementHash;
+
+  /** The text and the parameters of a computed plan, or null for a fixed one. */
+  final byte @Nullable [] statement;
+
   final LongFunction<List<byte[]>> bodyReader;
 
   /** The first epoch that any attempt has read, under any definition. */
@@ -25,7 +27,7 @@ public final class TransactionPlan {
   private TransactionPlan(
       String amendmentId,
       @Nullable String reason,
-      @Nullable HashCode statementHash,
+      byte @Nullable [] statement,
       LongFunction<List<byte[]>> bodyReader) {
     this.amendmentId = RequestParser.checkAmendmentId(amendmentId);
     if (reason != null
@@ -34,7 +36,7 @@ public final class TransactionPlan {
           "reason is longer than " + RequestParser.MAX_REASON_LENGTH + " characters");
     }
     this.reason = reason;
-    this.statementHash = statementHash;
+    this.statement = statement;
     this.bodyReader = bodyReader;
   }
 
@@ -57,8 +59,7 @@ public final class TransactionPlan {
       @Nullable String reason,
       byte[] statement,
       LongFunction<List<byte[]>> bodyReader) {
-    return new TransactionPlan(
-        amendmentId, reason, RequestHash.combine(reason, List.of(statement)), bodyReader);
+    return new TransactionPlan(amendmentId, reason, statement, bodyReader);
   }
 
   /** Throws LIMIT_EXCEEDED beyond the limits of one transaction. */

@@ -20,6 +20,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.MemoryReservation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.DocumentChange;
@@ -38,7 +39,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * Reads, prepares and commits amendments of several documents. An attempt after a conflict repeats
  * only the documents that have changed, so that it is short enough to pass between their commits.
  */
-final class TransactionWriter {
+final class TransactionWriter implements AutoCloseable {
   /** The documents that are read at once. Their calls to one source share messages. */
   private static final int CONCURRENT_DOCUMENTS = 64;
 
@@ -58,10 +58,20 @@ final class TransactionWriter {
   /** Added to the timeout of a dry run of many documents. */
   private static final Duration TIMEOUT_PER_DOCUMENT = Duration.ofMillis(5);
 
+  private static final int RESERVATION_STEP_BYTES = 64 << 10;
+
   private final CoordinatorContext context;
+  private final DocumentLeases leases;
   private final PolicyGuard guard;
   private final QueryContext limits;
-  private final AtomicLong byteCount = new AtomicLong();
+
+  /** The encoded size of the rows of the current attempt. */
+  private long byteCount;
+
+  /** Covers those rows, from the moment at which each is computed. */
+  private final MemoryReservation rowMemory;
+
+  private long rowHeapBytes;
 
   /** The writes that are prepared, and valid at {@link #snapshot}. */
   private final Map<DocumentId, PreparedWrite> writesById = new HashMap<>();
@@ -69,11 +79,26 @@ final class TransactionWriter {
   private Snapshot snapshot;
 
   private record PreparedWrite(
-      byte[] body, DocumentWrite write, Map<Shard, DocumentChange> changesByShard) {}
+      byte[] body,
+      DocumentWrite write,
+      Map<Shard, DocumentChange> changesByShard,
+      RowSizes sizes) {}
+
+  /** The sizes of the rows of one document. */
+  private static final class RowSizes {
+    long encodedBytes;
+    long heapBytes;
+  }
 
   TransactionWriter(
-      CoordinatorContext context, PolicyGuard guard, Snapshot snapshot, QueryContext limits) {
+      CoordinatorContext context,
+      DocumentLeases leases,
+      PolicyGuard guard,
+      Snapshot snapshot,
+      QueryContext limits) {
+    rowMemory = new MemoryReservation(limits.getGovernor()::changeMemory, RESERVATION_STEP_BYTES);
     this.context = context;
+    this.leases = leases;
     this.guard = guard;
     this.snapshot = snapshot;
     this.limits = limits;
@@ -98,28 +123,33 @@ final class TransactionWriter {
   }
 
   /**
-   * Returns null if the log has rejected the commit, because a document has changed meanwhile.
+   * Returns null if a document has changed meanwhile, or a large amendment was about to change it.
    *
    * @param bodies the JSON of each request
    */
   PendingAmendment.@Nullable Result runAttempt(
       List<AmendmentRequest> requests, List<byte[]> bodies, Snapshot next, long epoch) {
+    List<DocumentId> ids = Lists.transform(requests, AmendmentRequest::id);
+    if (leases.awaitRelease(ids, PendingAmendment.RETRY_TIMEOUT, limits.getDeadline())) {
+      return null;
+    }
     advanceTo(next);
-    byteCount.set(0);
+    byteCount = 0;
+    rowHeapBytes = 0;
     Map<DocumentId, PreparedWrite> currentWrites = new HashMap<>();
     List<Integer> outdatedIndexes = new ArrayList<>();
     for (int index = 0; index < requests.size(); index++) {
       PreparedWrite prepared = writesById.get(requests.get(index).id());
       if (prepared != null && Arrays.equals(prepared.body(), bodies.get(index))) {
         currentWrites.put(prepared.write().documentId(), prepared);
-        prepared
-            .write()
-            .parts()
-            .forEach(part -> byteCount.addAndGet(((ChangePart.Inline) part).bytes().length));
+        byteCount += prepared.sizes().encodedBytes;
+        rowHeapBytes += prepared.sizes().heapBytes;
       } else {
         outdatedIndexes.add(index);
       }
     }
+    boolean isRepeated = !writesById.isEmpty();
+    writesById.keySet().retainAll(currentWrites.keySet());
     List<PreparedWrite> computed =
         mapConcurrently(
             outdatedIndexes, index -> computeWrite(requests.get(index), bodies.get(index)));
@@ -127,27 +157,37 @@ final class TransactionWriter {
     // Sources apply the documents in the commit's order, so their dry runs must have the same.
     List<PreparedWrite> ordered =
         requests.stream().map(request -> requireNonNull(currentWrites.get(request.id()))).toList();
-    // The rows are held decoded, encoded, and in the message to the log.
-    long heapBytes = 6 * byteCount.get();
-    limits.getGovernor().reserveMemory(heapBytes);
-    try {
-      if (!tryWholeTransaction(ordered)) {
-        return null;
-      }
-      var _ = mapConcurrently(groupByShard(computed), this::prepareShard);
-      // A source orders the intents of a repeated attempt differently, and its rows may have
-      // changed.
-      if (!writesById.isEmpty() && !tryWholeTransaction(ordered)) {
-        return null;
-      }
-      writesById.putAll(currentWrites);
-      limits.getDeadline().check();
-      return commitWrites(
-          new TransactionRequest(
-              snapshot.number(), epoch, ordered.stream().map(PreparedWrite::write).toList()));
-    } finally {
-      limits.getGovernor().releaseMemory(heapBytes);
+    if (!tryWholeTransaction(ordered)) {
+      return null;
     }
+    var _ = mapConcurrently(groupByShard(computed), this::prepareShard);
+    // A source orders the intents of a repeated attempt differently, and its rows may have changed.
+    if (isRepeated && !tryWholeTransaction(ordered)) {
+      return null;
+    }
+    writesById.putAll(currentWrites);
+    limits.getDeadline().check();
+    TransactionRequest commit =
+        new TransactionRequest(
+            snapshot.number(), epoch, ordered.stream().map(PreparedWrite::write).toList());
+    return leases.commitUnlessLeased(ids, () -> commitWrites(commit));
+  }
+
+  /** Each row is held decoded, encoded, and in the messages to its source and to the log. */
+  private synchronized void reserveRow(RowChange change, RowSizes sizes) {
+    int encodedBytes = Codecs.encode(change::write).length;
+    long heapBytes = change.estimateBytes() + 4L * encodedBytes;
+    sizes.encodedBytes += encodedBytes;
+    sizes.heapBytes += heapBytes;
+    byteCount += encodedBytes;
+    rowHeapBytes += heapBytes;
+    TransactionPlan.checkSize(0, byteCount);
+    rowMemory.setByteCount(rowHeapBytes);
+  }
+
+  @Override
+  public void close() {
+    rowMemory.close();
   }
 
   private static List<Map.Entry<Shard, List<DocumentChange>>> groupByShard(
@@ -230,18 +270,22 @@ final class TransactionWriter {
     DocumentId id = request.id();
     ListMultimap<Source, RowChange> rowsBySource =
         MultimapBuilder.linkedHashKeys().arrayListValues().build();
-    try {
+    RowSizes sizes = new RowSizes();
+    try (MemoryReservation headerMemory =
+        new MemoryReservation(limits.getGovernor()::changeMemory, RESERVATION_STEP_BYTES)) {
       DocumentDraft draft =
           context.readDraft(new SourceReader(context, id, snapshot, List.of(request)), guard);
+      Row header = draft.getHeader();
+      headerMemory.setByteCount(header == null ? 0 : header.estimateBytes());
       draft.checkPreconditions(request, guard);
-      checkNeedsNoOwner(request, draft.getHeader());
+      checkNeedsNoOwner(request, header);
       draft.readItems(List.of(request));
       draft.apply(
           request,
           guard,
           (source, change) -> {
             refuseIfLive(source);
-            TransactionPlan.checkSize(0, byteCount.addAndGet(Codecs.encode(change::write).length));
+            reserveRow(change, sizes);
             rowsBySource.put(source, change);
           });
     } catch (DocfedException e) {
@@ -264,7 +308,8 @@ final class TransactionWriter {
           rows.getFirst().fragmentIndex() == Schema.HEADER_INDEX ? headerPartCount++ : parts.size(),
           ChangePart.encode(new ShardChange(shard.getName(), change)));
     }
-    return new PreparedWrite(body, new DocumentWrite(id, request.info(), parts), changesByShard);
+    return new PreparedWrite(
+        body, new DocumentWrite(id, request.info(), parts), changesByShard, sizes);
   }
 
   private static DocfedException nameDocument(DocumentId id, DocfedException error) {

@@ -80,7 +80,8 @@ public final class QueryEngine implements QueryService {
     boolean isExplain = entry.statement().analysis().mode() != AnalyzedStatement.Mode.EXECUTE;
     return new StatementDescription(
         entry.getParameterTypes(),
-        isExplain ? ExplainResult.COLUMNS : entry.statement().query().getColumns());
+        isExplain ? ExplainResult.COLUMNS : entry.statement().query().getColumns(),
+        entry.statement().analysis().combinesHeadersOrDocuments());
   }
 
   @Override

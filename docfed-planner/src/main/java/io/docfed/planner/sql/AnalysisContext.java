@@ -64,6 +64,7 @@ final class AnalysisContext {
   private final Map<Slot, Parameter> parametersBySlot = new HashMap<>();
   private final Map<Integer, DataType> firstUsedTypes = new HashMap<>();
   private final List<ParameterUse> parameterUses = new ArrayList<>();
+  private final List<Fragment> namedTables = new ArrayList<>();
   private int parameterCount;
   private int relationCount;
   private int variableCount;
@@ -280,6 +281,15 @@ final class AnalysisContext {
 
   void countTable(ParserRuleContext node) {
     checkLimit(++relationCount, MAX_RELATION_COUNT, "tables", node);
+  }
+
+  /** Records a stored table that is reached by its name, not by a path such as d.items. */
+  void recordNamedTable(Fragment fragment) {
+    namedTables.add(fragment);
+  }
+
+  List<Fragment> getNamedTables() {
+    return List.copyOf(namedTables);
   }
 
   Variable createVariable(Fragment collection) {

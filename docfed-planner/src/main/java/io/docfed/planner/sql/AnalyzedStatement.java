@@ -8,6 +8,7 @@ import io.docfed.model.expression.Interval;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.expression.TimeZones;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.value.JsonbValue;
 import io.docfed.model.value.ValueParser;
 import io.docfed.planner.logical.QueryBlock;
@@ -31,13 +32,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param subqueries in the order in which they must run, all before the plan
  * @param parameterTypes by parameter index, up to the highest that is used or declared
+ * @param namedTables the stored table of each reference that is not a path such as d.items
  */
 public record AnalyzedStatement(
     Mode mode,
     SelectPlan plan,
     List<UncorrelatedSubquery> subqueries,
     List<DataType> parameterTypes,
-    List<Slot> slots) {
+    List<Slot> slots,
+    List<Fragment> namedTables) {
   /** What the client asks for. */
   public enum Mode {
     EXECUTE,
@@ -95,7 +98,18 @@ public record AnalyzedStatement(
             ? Mode.EXECUTE
             : statement.explain().ANALYZE() == null ? Mode.EXPLAIN : Mode.EXPLAIN_ANALYZE;
     return new AnalyzedStatement(
-        mode, plan, context.listSubqueries(plan), context.getParameterTypes(), context.getSlots());
+        mode,
+        plan,
+        context.listSubqueries(plan),
+        context.getParameterTypes(),
+        context.getSlots(),
+        context.getNamedTables());
+  }
+
+  /** Returns whether a result row can depend on more than one header and that document's items. */
+  public boolean combinesHeadersOrDocuments() {
+    return namedTables.stream().filter(Fragment::isHeader).count() > 1
+        || (namedTables.size() > 1 && (!subqueries.isEmpty() || plan.input() != null));
   }
 
   /** Returns the type of a literal with the SQL value, or null if its use decides the type. */

@@ -188,6 +188,9 @@ record FromTable(
       Relation parent = findPathParent(table);
       Fragment fragment =
           parent == null ? findFragment(table.name) : findCollection(parent, table.name);
+      if (parent == null) {
+        context.recordNamedTable(fragment);
+      }
       Variable variable = fragment.isHeader() ? null : context.createVariable(fragment);
       List<ItemJoin> joins =
           variable == null

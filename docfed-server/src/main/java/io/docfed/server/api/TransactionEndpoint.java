@@ -9,6 +9,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.docfed.mediator.access.Role;
 import io.docfed.mediator.admission.Ticket;
+import io.docfed.mediator.amendment.AmendmentOutcome;
 import io.docfed.mediator.amendment.TransactionPlan;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Amendments of several documents that commit together. */
 public final class TransactionEndpoint {
@@ -53,8 +55,14 @@ public final class TransactionEndpoint {
   private void commit(Exchange exchange) throws IOException {
     ActiveRequest request = exchange.request();
     AmendmentEndpoints.runBeforeAmendment(() -> request.start(TIMEOUT_MILLIS));
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    AmendmentOutcome refusal = readBody(exchange, body);
+    if (refusal != null) {
+      AmendmentEndpoints.writeOutcome(exchange, refusal);
+      return;
+    }
     List<byte[]> amendments = new ArrayList<>();
-    JsonFields fields = new JsonFields(splitBody(readBody(exchange), amendments), FIELD_NAMES);
+    JsonFields fields = new JsonFields(splitBody(body.toByteArray(), amendments), FIELD_NAMES);
     String amendmentId = fields.getString("amendment_id");
     if (!fields.getString("type").equals(schema.get().name())) {
       throw JsonFields.createInvalid("type", "must be \"" + schema.get().name() + "\"");
@@ -88,22 +96,31 @@ public final class TransactionEndpoint {
     }
   }
 
-  /** A slow client holds no slot. */
-  private static byte[] readBody(Exchange exchange) throws IOException {
+  /**
+   * Returns the outcome of a body beyond the memory limit, or null. A slow client holds no slot.
+   */
+  private @Nullable AmendmentOutcome readBody(Exchange exchange, ByteArrayOutputStream body)
+      throws IOException {
     Ticket ticket = exchange.request().getTicket();
     ticket.suspend();
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
     InputStream input = exchange.getBodyStream();
     for (byte[] part = input.readNBytes(PART_BYTES);
         part.length > 0;
         part = input.readNBytes(PART_BYTES)) {
       TransactionPlan.checkSize(0, (long) body.size() + part.length);
-      ticket.reserveMemory(3L * part.length);
+      try {
+        ticket.reserveMemory(3L * part.length);
+      } catch (DocfedException e) {
+        if (e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+          throw e;
+        }
+        return transactions.refuseOversizedBody(body.toByteArray(), e);
+      }
       body.write(part);
     }
     AmendmentEndpoints.runBeforeAmendment(
         () -> ticket.resume(requireNonNull(exchange.request().findContext()).getDeadline()));
-    return body.toByteArray();
+    return null;
   }
 
   /** Adds each amendment's exact bytes to the list, and returns the other fields. */

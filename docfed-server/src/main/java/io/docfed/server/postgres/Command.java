@@ -1,5 +1,6 @@
 package io.docfed.server.postgres;
 
+import io.docfed.model.DocfedException;
 import io.docfed.server.postgres.catalog.CatalogQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ sealed interface Command {
   record PreparedWrite(
       WriteStatement statement, PreparedStatement rows, @Nullable PreparedStatement returning)
       implements Command {}
+
+  /** The query of a write that the active definition or the user's policy refuses. */
+  record Refused(DocfedException error) implements Command {}
 
   /** SET TRANSACTION or SET SESSION CHARACTERISTICS. */
   record AssignAll(List<Assign> assignments) implements Command {}

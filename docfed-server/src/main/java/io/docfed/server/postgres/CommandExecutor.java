@@ -88,15 +88,19 @@ final class CommandExecutor {
             preparer,
             runner,
             transaction,
-            (PreparedStatement query, List<@Nullable Object> parameters, SettingValues values) ->
-                new Portal(
-                    query,
-                    parameters,
-                    TEXT_FORMAT,
-                    0,
-                    values,
-                    createdPortalCount,
-                    memory.createReservation()));
+            (PreparedStatement query, List<@Nullable Object> parameters, SettingValues values) -> {
+              Portal portal =
+                  new Portal(
+                      query,
+                      parameters,
+                      TEXT_FORMAT,
+                      0,
+                      values,
+                      createdPortalCount,
+                      memory.createReservation());
+              portal.isPartOfWrite = true;
+              return portal;
+            });
   }
 
   /** Cancels the statement that is running, if any. Thread-safe. */
@@ -127,7 +131,7 @@ final class CommandExecutor {
       case Command.Query query ->
           preparer.prepare(query.sql(), typeOids, user.get(), timeoutMillis);
       case Command.Write(String sql) ->
-          writeRunner.prepare(sql, typeOids, user.get(), timeoutMillis);
+          writeRunner.prepare(sql, typeOids, user.get(), settings.getValues());
       case Command.Declare(String name, String sql) ->
           preparer
               .prepare(sql, typeOids, user.get(), timeoutMillis)

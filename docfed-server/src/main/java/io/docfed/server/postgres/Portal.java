@@ -36,6 +36,9 @@ final class Portal {
   /** The outcome of a write that has run. */
   WriteRunner.@Nullable Outcome outcome;
 
+  /** Whether this is a query of a write, whose snapshot is not the transaction's. */
+  boolean isPartOfWrite;
+
   long sentRowCount;
   boolean exhausted;
 

@@ -283,7 +283,7 @@ final class QueryRunner {
   }
 
   @SuppressWarnings("NullAway") // NullAway misses type annotations on a compact constructor.
-  private QueryResult startQuery(Portal portal, ActiveRequest request, boolean isForWrite) {
+  private QueryResult startQuery(Portal portal, ActiveRequest request, boolean numbersAsStrings) {
     PreparedStatement statement = portal.statement;
     String sql = ((Command.Query) statement.command()).sql();
     SettingValues settings = portal.settings;
@@ -296,7 +296,7 @@ final class QueryRunner {
                 QueryRequest.UNPAGED,
                 settings.isEnabled(SessionSettings.ALLOW_PARTIAL),
                 settings.getMaxCollectionSize(),
-                /* numbersAsStrings= */ isForWrite,
+                numbersAsStrings,
                 settings.isEnabled(SessionSettings.USE_VIEWS),
                 transaction.findSnapshot(settings))
             .withTimeZone(settings.getTimeZone())
@@ -308,7 +308,7 @@ final class QueryRunner {
     }
     QueryResult result = protocol.queries.execute(query, request.getPrincipal(), context);
     portal.result = result;
-    if (!isForWrite) {
+    if (!portal.isPartOfWrite) {
       transaction.recordSnapshot(result.getSummary().snapshot(), context.getFreshness());
     }
     if (query.maxCollectionSize() < Integer.MAX_VALUE

@@ -148,7 +148,7 @@ final class Session {
       }
     } catch (DocfedException e) {
       if (e.getCode() == ErrorCode.UNAUTHENTICATED) {
-        terminate(e);
+        terminate(transaction.mentionCommittedWrites(e));
         return;
       }
       writer.writeError("ERROR", transaction.mentionCommittedWrites(e));

@@ -25,7 +25,7 @@ final class Transaction {
   private static final int SETTINGS_BYTES = 1280;
 
   private static final Set<String> RETRYABLE_STATES =
-      Set.of("HV00N", "40001", "53000", "57014", "58000", "58030", "72000");
+      Set.of("28P01", "HV00N", "40001", "53000", "57014", "58000", "58030", "72000");
 
   /** The totalBytes are the heap size of this savepoint and all earlier ones. */
   private record Savepoint(
@@ -39,6 +39,10 @@ final class Transaction {
   private boolean failed;
   private boolean hasRunQuery;
   private int committedWriteCount;
+
+  /** Includes the write statements that found no document. */
+  private int finishedWriteCount;
+
   private @Nullable Long snapshot;
 
   /** The live sources at that snapshot. One that was stale stays so for later statements. */
@@ -100,6 +104,7 @@ final class Transaction {
     failed = false;
     hasRunQuery = false;
     committedWriteCount = 0;
+    finishedWriteCount = 0;
     endsWithLocalAssignment = false;
     snapshot = null;
     mirrors = null;
@@ -182,6 +187,7 @@ final class Transaction {
   /** Consumes the chosen amendment id, also if the transaction fails later. */
   void recordWrite(boolean hasCommitted) {
     committedWriteCount += hasCommitted ? 1 : 0;
+    finishedWriteCount++;
     setAmendmentId("");
   }
 
@@ -198,7 +204,8 @@ final class Transaction {
 
   /**
    * A client may assume that an error has undone the earlier statements of its batch, so no
-   * SQLSTATE may then tell it to repeat them.
+   * SQLSTATE may then tell it to repeat them. A driver may send a long batch as several requests,
+   * which look like unrelated ones.
    */
   DocfedException mentionCommittedWrites(DocfedException failure) {
     if (committedWriteCount == 0) {
@@ -207,8 +214,8 @@ final class Transaction {
     String sqlState = PostgresException.getSqlState(failure);
     return new PostgresException(
         RETRYABLE_STATES.contains(sqlState) ? PostgresException.COMPLETION_UNKNOWN : sqlState,
-        "%s (%d write statements of this request have committed, and stay so)"
-            .formatted(failure.getMessage(), committedWriteCount));
+        "%s (%d write statements of this request have committed, and stay so; if the driver has divided a batch into several requests, all statements of its earlier requests have too)"
+            .formatted(failure.getMessage(), finishedWriteCount));
   }
 
   void recordFailure() {

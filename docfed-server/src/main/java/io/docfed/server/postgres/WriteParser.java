@@ -37,8 +37,7 @@ final class WriteParser {
 
   static WriteStatement parse(String sql, Schema schema) {
     WriteParser parser = new WriteParser(sql, schema);
-    WriteStatement.Kind kind =
-        WriteStatement.Kind.valueOf(Ascii.toUpperCase(parser.tokens.read().value()));
+    WriteStatement.Kind kind = readKind(parser.tokens);
     String rowsSql =
         switch (kind) {
           case INSERT -> parser.parseInsert();
@@ -67,6 +66,22 @@ final class WriteParser {
         parser.inputSql,
         rowsParameterCount,
         parameterCount);
+  }
+
+  /**
+   * Returns a statement without its queries, which needs no schema, or null if it has RETURNING.
+   */
+  static @Nullable WriteStatement parseWithoutQueries(String sql) {
+    TokenReader tokens = new TokenReader(sql);
+    WriteStatement.Kind kind = readKind(tokens);
+    var _ = tokens.readTextBefore("returning");
+    return tokens.isAtEnd()
+        ? new WriteStatement(kind, sql, "", null, null, 0, tokens.getMaxParameterNumber())
+        : null;
+  }
+
+  private static WriteStatement.Kind readKind(TokenReader tokens) {
+    return WriteStatement.Kind.valueOf(Ascii.toUpperCase(tokens.read().value()));
   }
 
   /** The alias needs AS if a keyword or a parenthesis of the statement could be taken for it. */

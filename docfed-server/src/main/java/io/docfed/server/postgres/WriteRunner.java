@@ -23,6 +23,7 @@ import io.docfed.server.request.Operation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -70,13 +71,54 @@ final class WriteRunner {
   }
 
   PreparedStatement prepare(
-      String sql, List<Integer> typeOids, Principal user, long timeoutMillis) {
+      String sql, List<Integer> typeOids, Principal user, SettingValues settings) {
     if (user.role() == Role.ANALYST) {
       throw preparer.auditRejection(
           sql,
           user,
           new DocfedException(ErrorCode.FORBIDDEN, "changing documents requires the role officer"));
     }
+    try {
+      return analyzeStatement(sql, typeOids, user, settings.getTimeoutMillis());
+    } catch (DocfedException e) {
+      String chosenId = settings.getValue(SessionSettings.AMENDMENT_ID);
+      if (chosenId.isEmpty()
+          || e.getCode() == ErrorCode.TIMEOUT
+          || !protocol.transactions.hasCommitted(chosenId)) {
+        throw e;
+      }
+      return prepareRepetition(sql, typeOids, chosenId, e);
+    }
+  }
+
+  /**
+   * The statement may have committed under an earlier definition. It can be compared with that
+   * commit if its parameters can be decoded without an analysis.
+   */
+  private static PreparedStatement prepareRepetition(
+      String sql, List<Integer> typeOids, String amendmentId, DocfedException error) {
+    WriteStatement statement = WriteParser.parseWithoutQueries(sql);
+    List<PostgresType> types =
+        typeOids.stream().map(PostgresType::findByOid).filter(Objects::nonNull).toList();
+    if (statement == null
+        || types.size() != typeOids.size()
+        || types.size() != statement.parameterCount()) {
+      throw new PostgresException(
+          PostgresException.COMPLETION_UNKNOWN,
+          "amendment_id %s has committed, but its result cannot be read, because the statement now fails with %s: %s"
+              .formatted(
+                  SqlValues.formatLiteral(amendmentId),
+                  PostgresException.getSqlState(error),
+                  error.getMessage()));
+    }
+    PreparedStatement rows =
+        new PreparedStatement(new Command.Refused(error), sql.length(), List.of(), List.of(), null);
+    return new PreparedStatement(
+        new Command.PreparedWrite(statement, rows, null), sql.length(), types, List.of(), null);
+  }
+
+  private PreparedStatement analyzeStatement(
+      String sql, List<Integer> typeOids, Principal user, long timeoutMillis) {
     WriteStatement statement = WriteParser.parse(sql, protocol.schema.get());
     List<Integer> oids = new ArrayList<>(typeOids);
     oids.addAll(Collections.nCopies(Math.max(0, statement.parameterCount() - oids.size()), 0));
@@ -100,6 +142,9 @@ final class WriteRunner {
           statement.returningSql() == null
               ? null
               : preparer.prepare(statement.returningSql(), oids, user, timeoutMillis);
+      if (returning != null) {
+        checkReturning(returning, user);
+      }
       return new PreparedStatement(
           new Command.PreparedWrite(statement, rows, returning),
           sql.length() + rows.sizeBytes() + (returning == null ? 0 : returning.sizeBytes()),
@@ -113,6 +158,20 @@ final class WriteRunner {
       throw new PostgresException(
           PostgresException.getSqlState(e),
           e.getMessage().replaceFirst("^line \\d+, column \\d+: ", ""));
+    }
+  }
+
+  /**
+   * RETURNING is a query at the commit, where a subquery would not see the statement's snapshot.
+   */
+  private void checkReturning(PreparedStatement returning, Principal user) {
+    if (returning.command() instanceof Command.Query(String sql)
+        && protocol
+            .queries
+            .describe(sql, returning.declaredTypes(), user)
+            .combinesHeadersOrDocuments()) {
+      throw PostgresException.createUnsupported(
+          "a subquery in RETURNING that reads more than the returned document's items; query those rows before the write");
     }
   }
 
@@ -147,7 +206,7 @@ final class WriteRunner {
           TransactionPlan.createComputed(
               amendmentId,
               Strings.emptyToNull(settings.getValue(SessionSettings.REASON)),
-              encodeStatement(write.statement(), portal, user),
+              encodeStatement(write.statement(), portal),
               snapshot -> {
                 request.getTicket().suspend();
                 List<byte[]> amendments = readAmendments(portal, write, snapshot, user);
@@ -182,9 +241,7 @@ final class WriteRunner {
    */
   DocfedException reportFailureAfterCommit(
       Portal portal, String amendmentId, DocfedException failure) {
-    if (failure.getCode() == ErrorCode.UNAUTHENTICATED) {
-      return failure;
-    }
+
     transaction.setAmendmentId(portal.settings.getValue(SessionSettings.AMENDMENT_ID));
     return new PostgresException(
         PostgresException.COMPLETION_UNKNOWN,
@@ -214,10 +271,9 @@ final class WriteRunner {
     }
   }
 
-  /** One text selects other documents for another user, who must not get the first one's result. */
-  private static byte[] encodeStatement(WriteStatement statement, Portal portal, Principal user) {
+  /** The log stores a hash of the result, so this encoding is part of the stored format. */
+  private static byte[] encodeStatement(WriteStatement statement, Portal portal) {
     ByteWriter output = new ByteWriter();
-    output.writeString(user.name());
     output.writeString(statement.sql().strip());
     SqlValueCodec.writeAll(output, portal.parameters.toArray());
     return output.toByteArray();
@@ -225,6 +281,9 @@ final class WriteRunner {
 
   private List<byte[]> readAmendments(
       Portal portal, Command.PreparedWrite write, long snapshot, Principal user) {
+    if (write.rows().command() instanceof Command.Refused(DocfedException error)) {
+      throw error;
+    }
     SettingValues settings =
         selectSnapshot(portal.settings, snapshot)
             .withValue(SessionSettings.MAX_COLLECTION_SIZE, "unlimited", false);

@@ -7,6 +7,7 @@ import io.docfed.mediator.amendment.AmendmentOutcome;
 import io.docfed.mediator.amendment.TransactionPlan;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.server.request.ActiveRequest;
 
 /** Commits each transaction on the current runtime, or on the next if the definition changes. */
@@ -27,6 +28,21 @@ public record Transactions(RuntimeHolder runtimes) {
       request.recordFailure(e);
       return new AmendmentOutcome.Pending();
     }
+  }
+
+  /** See {@link io.docfed.mediator.amendment.TransactionCoordinator#refuseOversizedBody}. */
+  public AmendmentOutcome refuseOversizedBody(byte[] start, DocfedException error) {
+    return runtimes.getCurrent().mediator().getTransactions().refuseOversizedBody(start, error);
+  }
+
+  /** Fails as the log does. */
+  public boolean hasCommitted(String amendmentId) {
+    return runtimes
+            .getCurrent()
+            .mediator()
+            .commitLog()
+            .findAmendment(amendmentId, Deadline.createUnlimited())
+        != null;
   }
 
   /** See {@link io.docfed.commitlog.LogIndex#readTransaction}. */
