@@ -3,6 +3,8 @@ package io.docfed.mediator.alert;
 import io.docfed.commitlog.RecordStore;
 import io.docfed.model.Deadline;
 import io.docfed.model.DefinitionChangedException;
+import io.docfed.model.DocfedException;
+import io.docfed.model.memory.MemoryPool;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -11,14 +13,22 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One mediator's part in finding alerts: it waits until no other mediator makes progress, and then
  * evaluates batch after batch. It does no I/O of its own. For one thread.
  */
 public final class AlertEvaluator {
+  private static final Logger LOG = LoggerFactory.getLogger(AlertEvaluator.class);
   private static final Duration TAKEOVER_TIMEOUT = EvaluatorLease.RENEWAL_INTERVAL.multipliedBy(3);
+  private static final int MAX_TAKEOVER_DOUBLINGS = 8;
+
+  /** A batch is skipped once it has failed this often for another cause than an outage. */
+  private static final int MAX_FAILURE_COUNT = 3;
 
   /** Each resynchronization of all owners is an alert for each of them. */
   private static final Duration RESYNCHRONIZATION_INTERVAL = Duration.ofSeconds(10);
@@ -29,12 +39,14 @@ public final class AlertEvaluator {
    * @param directory returns the accounts with every acknowledged change, and an equal value while
    *     they are unchanged
    * @param clock need not agree with any other
+   * @param searchMemory the searches beyond its limit are suspended
    */
   public record Environment(
       RecordStore records,
       Supplier<Owner.Directory> directory,
       InstantSource clock,
-      RandomGenerator random) {}
+      RandomGenerator random,
+      MemoryPool searchMemory) {}
 
   /** The outcome of a step. */
   public enum Status {
@@ -49,6 +61,12 @@ public final class AlertEvaluator {
   private long observationMillis;
   private @Nullable EvaluatorLease lease;
   private @Nullable Term term;
+
+  /** The last known position of the checkpoint, and this mediator's setbacks at it. */
+  private long knownPosition;
+
+  private int lostLeaseCount;
+  private int failureCount;
 
   public AlertEvaluator(Environment environment) {
     this.environment = environment;
@@ -71,6 +89,7 @@ public final class AlertEvaluator {
         return Status.STANDBY;
       }
       if (current == null || !current.matcherFactory.equals(matcherFactory)) {
+        closeIfPresent(current);
         current = new Term(ownLease, matcherFactory, deadline);
       }
       Status status = current.evaluateBatch();
@@ -78,11 +97,34 @@ public final class AlertEvaluator {
       term = current;
       return status;
     } catch (EvaluatorLease.LostException _) {
+      if (ownLease != null) {
+        lostLeaseCount++;
+        LOG.info(
+            "Another mediator has taken over the saved searches after commit {}", knownPosition);
+      }
       return Status.STANDBY;
     } catch (DefinitionChangedException _) {
       // After any other failure, another mediator may fare better.
       lease = ownLease;
       return Status.CURRENT;
+    } finally {
+      if (term == null) {
+        closeIfPresent(current);
+      }
+    }
+  }
+
+  private static void closeIfPresent(@Nullable Term ended) {
+    if (ended != null) {
+      ended.searches.close();
+    }
+  }
+
+  private void recordPosition(long position) {
+    if (position != knownPosition) {
+      knownPosition = position;
+      lostLeaseCount = 0;
+      failureCount = 0;
     }
   }
 
@@ -107,18 +149,26 @@ public final class AlertEvaluator {
       observedCheckpoint = checkpoint;
       observationMillis = nowMillis;
     }
-    return Math.abs(nowMillis - observationMillis) < TAKEOVER_TIMEOUT.toMillis()
+    recordPosition(AlertRecords.Checkpoint.decode(checkpoint).position());
+    // Mediators would take a batch from each other forever if one of its calls outlasts the
+    // timeout.
+    long timeoutMillis =
+        TAKEOVER_TIMEOUT.toMillis() << Math.min(lostLeaseCount, MAX_TAKEOVER_DOUBLINGS);
+    return Math.abs(nowMillis - observationMillis) < timeoutMillis
         ? null
         : new EvaluatorLease(environment, checkpoint, 0, deadline);
   }
 
   private OptionalLong findFirstSnapshot(long minCommit, Deadline deadline) {
-    return AlertRecords.readAll(
-            environment.records(), AlertRecords.SEARCH_PREFIX, minCommit, deadline)
-        .values()
-        .stream()
-        .mapToLong(bytes -> SavedSearch.decode(bytes).snapshot())
-        .min();
+    LongStream.Builder snapshots = LongStream.builder();
+    AlertRecords.readPages(
+        environment.records(),
+        AlertRecords.SEARCH_PREFIX,
+        minCommit,
+        deadline,
+        page ->
+            page.values().forEach(bytes -> snapshots.add(SavedSearch.decode(bytes).snapshot())));
+    return snapshots.build().min();
   }
 
   /** The state of one lease under one definition. Any failure discards it. */
@@ -151,7 +201,7 @@ public final class AlertEvaluator {
       SearchMatcher.Batch batch = matcher.readBatch(position, deadline);
       // Reading the searches after the commits finds all that were saved before any of them.
       searches.refreshSearches(batch.getEndNumber(), deadline);
-      batch.findAlerts(this);
+      findAlerts(batch);
       position = batch.getEndNumber();
       Instant now = environment.clock().instant();
       if (!pendingReason.isEmpty()
@@ -164,8 +214,32 @@ public final class AlertEvaluator {
       }
       if (inboxes.hasChanges() || lease.isRenewalDue()) {
         inboxes.commitBatch(position, pendingReason, now, deadline);
+        recordPosition(position);
       }
       return batch.hasMore() ? Status.BEHIND : Status.CURRENT;
+    }
+
+    private void findAlerts(SearchMatcher.Batch batch) {
+      try {
+        batch.findAlerts(this);
+      } catch (RuntimeException | StackOverflowError e) {
+        if (isTemporary(e) || ++failureCount < MAX_FAILURE_COUNT) {
+          throw e;
+        }
+        LOG.error(
+            "The saved searches skip commits {} to {}", position + 1, batch.getEndNumber(), e);
+        requireResynchronization("some changes could not be evaluated");
+      }
+    }
+
+    private static boolean isTemporary(Throwable failure) {
+      return failure instanceof DocfedException known
+          ? switch (known.getCode()) {
+            case SOURCE_UNREACHABLE, SOURCE_STALE, COMMIT_LOG_UNAVAILABLE, OVERLOADED, TIMEOUT ->
+                true;
+            default -> false;
+          }
+          : failure instanceof EvaluatorLease.LostException;
     }
 
     @Override

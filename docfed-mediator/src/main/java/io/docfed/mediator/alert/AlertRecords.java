@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** The keys and small values of this package's records. They are part of the stored format. */
 final class AlertRecords {
@@ -119,12 +120,25 @@ final class AlertRecords {
   static SortedMap<String, byte[]> readAll(
       RecordStore records, String prefix, long minCommit, Deadline deadline) {
     SortedMap<String, byte[]> all = new TreeMap<>();
-    SortedMap<String, byte[]> page;
-    do {
-      String fromKey = all.isEmpty() ? prefix : all.lastKey() + "\0";
-      page = records.readRange(fromKey, prefix + "~", Integer.MAX_VALUE, minCommit, deadline);
-      all.putAll(page);
-    } while (!page.isEmpty());
+    readPages(records, prefix, minCommit, deadline, all::putAll);
     return all;
+  }
+
+  /** Like {@link #readAll}, for records that may not fit the heap together. */
+  static void readPages(
+      RecordStore records,
+      String prefix,
+      long minCommit,
+      Deadline deadline,
+      Consumer<SortedMap<String, byte[]>> consumer) {
+    for (String fromKey = prefix; ; ) {
+      SortedMap<String, byte[]> page =
+          records.readRange(fromKey, prefix + "~", Integer.MAX_VALUE, minCommit, deadline);
+      if (page.isEmpty()) {
+        return;
+      }
+      consumer.accept(page);
+      fromKey = page.lastKey() + "\0";
+    }
   }
 }

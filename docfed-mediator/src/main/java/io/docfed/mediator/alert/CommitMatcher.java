@@ -1,8 +1,11 @@
 package io.docfed.mediator.alert;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.CommitsExpiredException;
@@ -23,13 +26,17 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Interpreter;
+import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.memory.HeapShare;
+import io.docfed.model.schema.Schema;
 import io.docfed.model.value.DocumentData;
+import io.docfed.planner.sql.DocumentAccess;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +52,23 @@ public final class CommitMatcher implements SearchMatcher {
 
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(10);
 
-  /** The searches that a document has not passed after this time are resynchronized instead. */
-  private static final Duration DOCUMENT_TIMEOUT = Duration.ofSeconds(5);
+  /** Counts work and not time, so that a busy mediator suspends no search that another accepted. */
+  private static final int MAX_COMPILATION_SLICES = 1000;
 
   private final FeedContext feed;
   private final FilterCompiler compiler;
   private final SearchIndex index;
+  private final EvaluationBudget budget = new EvaluationBudget(System::nanoTime);
+  private final Cache<SearchIndex.Entry, CompiledSearch> largeSearches =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .softValues()
+          .maximumWeight(HeapShare.COMPILED_SEARCHES.getMaxBytes())
+          .weigher(
+              (SearchIndex.Entry _, CompiledSearch search) ->
+                  Ints.saturatedCast(search.byteCount()))
+          .build();
 
   public CommitMatcher(FeedContext feed, FilterCompiler compiler) {
     this.feed = feed;
@@ -59,8 +77,24 @@ public final class CommitMatcher implements SearchMatcher {
   }
 
   /** Throws the reason why the query cannot be a saved search under the policy. */
-  @CanIgnoreReturnValue
-  public FilterCompiler.Filter compileSearch(QueryRequest query, AccessPolicy policy) {
+  public void checkSearch(QueryRequest query, AccessPolicy policy) {
+    var _ = compileWithinLimits(query, policy);
+  }
+
+  private CompiledSearch compileWithinLimits(QueryRequest query, AccessPolicy policy) {
+    int[] sliceCount = {0};
+    Runnable workLimit =
+        () -> {
+          if (++sliceCount[0] > MAX_COMPILATION_SLICES) {
+            throw new DocfedException(
+                ErrorCode.LIMIT_EXCEEDED, "the constants of the search take too long to compute");
+          }
+        };
+    return new WorkMeter(null, workLimit, EvaluationBudget.createMemoryLimit())
+        .runMetered(() -> compileSearch(query, policy));
+  }
+
+  private CompiledSearch compileSearch(QueryRequest query, AccessPolicy policy) {
     FilterCompiler.Filter filter = compiler.compileFilter(query, policy);
     List<String> sourceNames = feed.listUnversionedInputs(filter.expression(), filter.slots());
     if (!sourceNames.isEmpty()) {
@@ -69,14 +103,14 @@ public final class CommitMatcher implements SearchMatcher {
           "a saved search cannot depend on the read-only sources %s, whose changes are unknown"
               .formatted(sourceNames));
     }
-    return filter;
+    return CompiledSearch.create(filter, feed.federation());
   }
 
   @Override
   public @Nullable String putSearch(SavedSearch search, AccessPolicy policy) {
     index.removeSearch(search.id());
     try {
-      index.addSearch(search, compileSearch(search.query(), policy));
+      index.addSearch(search, policy, compileWithinLimits(search.decodeQuery(), policy));
       return null;
     } catch (DocfedException e) {
       return e.getMessage();
@@ -86,6 +120,11 @@ public final class CommitMatcher implements SearchMatcher {
   @Override
   public void removeSearch(SavedSearch search) {
     index.removeSearch(search.id());
+  }
+
+  @Override
+  public long estimateBytes(SavedSearch search) {
+    return index.estimateBytes(search.id());
   }
 
   @Override
@@ -131,6 +170,7 @@ public final class CommitMatcher implements SearchMatcher {
   private final class Commits implements Batch {
     private final CommitBatch batch;
     private final Deadline lifetime;
+    private final Set<String> resynchronizedSearchIds = new HashSet<>();
 
     Commits(CommitBatch batch, Deadline lifetime) {
       this.batch = batch;
@@ -190,99 +230,113 @@ public final class CommitMatcher implements SearchMatcher {
           sink.requireResynchronization("the schema or the sources have changed");
         }
       }
-      IdentityHashMap<Commit.Amendment, Change> changes = new IdentityHashMap<>();
-      List<Commit.Amendment> relevant = new ArrayList<>();
-      for (Commit.Amendment amendment : batch.listAmendments()) {
-        ChangedRows rows = ChangedRows.read(feed.federation().getSchema(), amendment);
-        if (rows.changesAny(index.getReadFields())) {
-          relevant.add(amendment);
-          changes.put(
-              amendment,
-              new Change(amendment.documentId(), amendment.getNumber(), amendment.time(), rows));
-        }
-      }
+      Schema schema = feed.federation().getSchema();
+      // The rows are decoded twice, because those of a whole batch may not fit the heap.
       reader.visitAmendments(
           batch,
-          relevant,
-          (_, amendment, before, after) ->
-              evaluateChange(requireNonNull(changes.get(amendment)), before, after, sink));
+          batch.listAmendments().stream()
+              .filter(
+                  amendment ->
+                      ChangedRows.read(schema, amendment).changesAny(index.getReadFields()))
+              .toList(),
+          (id, amendment, before, after) ->
+              evaluateChange(
+                  new Change(
+                      id,
+                      requireNonNull(amendment).getNumber(),
+                      amendment.time(),
+                      ChangedRows.read(schema, amendment)),
+                  before,
+                  after,
+                  sink));
+    }
+
+    private void evaluateChange(
+        Change change, DocumentState before, DocumentState after, Sink sink) {
+      sink.reportProgress();
+      if (before instanceof DocumentState.Unknown || after instanceof DocumentState.Unknown) {
+        sink.requireResynchronization("a changed document could not be read");
+        return;
+      }
+      List<DocumentData> versions =
+          Stream.of(before, after)
+              .filter(PastDocument.class::isInstance)
+              .map(DocumentData.class::cast)
+              .toList();
+      budget.startChange();
+      for (SearchIndex.Entry entry : index.findCandidates(versions, change.rows())) {
+        try {
+          Alert alert =
+              budget
+                  .createMeter(entry.search.owner(), sink::reportProgress)
+                  .runMetered(() -> evaluateSearch(entry, change, before, after));
+          if (alert != null) {
+            sink.addAlert(entry.search, alert);
+          }
+        } catch (EvaluationBudget.ExhaustedException _) {
+          resynchronizeSearch(entry.search, "a document took too long to evaluate", sink);
+        }
+        sink.reportProgress();
+      }
+    }
+
+    /** Names the batch's last commit, whichever document was the cause. */
+    private void resynchronizeSearch(SavedSearch search, String reason, Sink sink) {
+      if (resynchronizedSearchIds.add(search.id())) {
+        sink.addAlert(
+            search,
+            Alert.createResynchronization(
+                search.id(), batch.endNumber(), batch.commits().getLast().time(), reason));
+      }
     }
   }
 
   private record Change(DocumentId id, long snapshot, Instant time, ChangedRows rows) {}
 
-  private void evaluateChange(Change change, DocumentState before, DocumentState after, Sink sink) {
-    sink.reportProgress();
-    if (before instanceof DocumentState.Unknown || after instanceof DocumentState.Unknown) {
-      sink.requireResynchronization("a changed document could not be read");
-      return;
+  /** A hidden version is not evaluated, so that neither its errors nor its cost disclose it. */
+  private @Nullable Alert evaluateSearch(
+      SearchIndex.Entry entry, Change change, DocumentState before, DocumentState after) {
+    DocumentData earlier = before.findVisible(entry.access);
+    DocumentData later = after.findVisible(entry.access);
+    if (earlier == null && later == null) {
+      return null;
     }
-    List<DocumentData> versions =
-        Stream.of(before, after)
-            .filter(PastDocument.class::isInstance)
-            .map(DocumentData.class::cast)
-            .toList();
-    Deadline deadline = Deadline.after(DOCUMENT_TIMEOUT);
-    for (SearchIndex.Entry entry : index.findCandidates(versions, change.rows())) {
-      Alert alert = evaluateSearch(entry, change, before, after, deadline);
-      if (alert != null) {
-        sink.addAlert(entry.search, alert);
-      }
-      sink.reportProgress();
-    }
-  }
-
-  private static @Nullable Alert evaluateSearch(
-      SearchIndex.Entry entry,
-      Change change,
-      DocumentState before,
-      DocumentState after,
-      Deadline deadline) {
     String searchId = entry.search.id();
     try {
-      deadline.check();
-      EvaluationContext context = new EvaluationContext(entry.filter.slots(), deadline);
-      boolean isMatch = isMatch(entry, after, context);
-      if (isMatch == isMatch(entry, before, context)) {
+      FilterCompiler.Filter filter =
+          requireNonNullElseGet(
+              entry.findFilter(),
+              () ->
+                  largeSearches
+                      .get(entry, _ -> compileSearch(entry.search.decodeQuery(), entry.policy))
+                      .filter());
+      EvaluationContext context = new EvaluationContext(filter.slots());
+      boolean isMatch = isMatch(filter, later, context);
+      if (isMatch == isMatch(filter, earlier, context)) {
         return null;
       }
       Alert.Event event = isMatch ? Alert.Event.STARTED_MATCHING : Alert.Event.STOPPED_MATCHING;
       return new Alert(event, searchId, change.id(), change.snapshot(), change.time(), "");
     } catch (DocfedException e) {
-      return switch (e.getCode()) {
-        case INVALID_QUERY, INVALID_REQUEST, UNSUPPORTED_QUERY, LIMIT_EXCEEDED ->
-            isVisible(entry, before) || isVisible(entry, after)
-                ? new Alert(
-                    Alert.Event.ERROR,
-                    searchId,
-                    change.id(),
-                    change.snapshot(),
-                    change.time(),
-                    "the search has failed on this document")
-                : null;
-        case TIMEOUT ->
-            Alert.createResynchronization(
-                searchId, change.snapshot(), change.time(), "a document took too long to evaluate");
-        default -> throw e;
-      };
-    }
-  }
-
-  private static boolean isVisible(SearchIndex.Entry entry, DocumentState state) {
-    try {
-      return state instanceof PastDocument document && entry.filter.access().permits(document);
-    } catch (DocfedException _) {
-      // A row filter that fails is not true.
-      return false;
+      if (!DocumentAccess.isEvaluationError(e)) {
+        throw e;
+      }
+      return new Alert(
+          Alert.Event.ERROR,
+          searchId,
+          change.id(),
+          change.snapshot(),
+          change.time(),
+          "the search has failed on this document");
     }
   }
 
   private static boolean isMatch(
-      SearchIndex.Entry entry, DocumentState state, EvaluationContext context) {
-    if (!(state instanceof PastDocument document)) {
+      FilterCompiler.Filter filter, @Nullable DocumentData document, EvaluationContext context) {
+    if (document == null) {
       return false;
     }
     context.setDocument(document);
-    return Interpreter.isTrue(entry.filter.expression(), context);
+    return Interpreter.isTrue(filter.expression(), context);
   }
 }

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 public final class Inbox {
   /**
    * The position after an alert. Its snapshot reveals a sequence number that a restore has reused.
+   * It is 0 after a withheld alert, whose commit must stay unknown.
    */
   public record Position(long sequence, long snapshot) {
     public static final Position START = new Position(0, 0);
@@ -58,22 +59,39 @@ public final class Inbox {
   private final RecordStore records;
   private final String ownerKey;
   private final AccessPolicy policy;
+  private final long policyHash;
 
   public Inbox(RecordStore records, Owner owner, AccessPolicy policy) {
     this.records = records;
     ownerKey = owner.getKey();
     this.policy = policy;
+    policyHash = AlertRecords.hashPolicy(policy);
   }
 
   String getOwnerKey() {
     return ownerKey;
   }
 
+  /**
+   * Returns whether the owner's searches were last evaluated under another policy than this one.
+   */
+  public boolean isEvaluatedUnderOtherPolicy(Deadline deadline) {
+    long evaluatedHash = readHead(deadline).policyHash();
+    return evaluatedHash != 0 && evaluatedHash != policyHash;
+  }
+
+  /** A notice about all searches is the only alert that says nothing about a document. */
+  private boolean isWithheld(AlertRecords.StoredAlert stored) {
+    return stored.policyHash() != policyHash
+        && !policy.isUnrestricted()
+        && !stored.alert().searchId().isEmpty();
+  }
+
   /** Returns the position after the newest alert. */
   public Position readEnd(Deadline deadline) {
     long sequence = readLastSequence(deadline);
     AlertRecords.StoredAlert last = readAlerts(sequence, sequence, 1, deadline).get(sequence);
-    return new Position(sequence, last == null ? 0 : last.alert().snapshot());
+    return new Position(sequence, last == null || isWithheld(last) ? 0 : last.alert().snapshot());
   }
 
   /** Reports alerts that have been lost since the position by a resynchronization. */
@@ -93,7 +111,9 @@ public final class Inbox {
     NavigableMap<Long, AlertRecords.StoredAlert> stored =
         readAlerts(isContinuous ? after.sequence() : 0, lastSequence, limit + 1, deadline);
     AlertRecords.StoredAlert previous = stored.remove(after.sequence());
-    if (previous != null && previous.alert().snapshot() != after.snapshot()) {
+    if (previous != null
+        && after.snapshot() != 0
+        && previous.alert().snapshot() != after.snapshot()) {
       isContinuous = false;
       stored = readAlerts(0, lastSequence, limit, deadline);
     }
@@ -107,32 +127,22 @@ public final class Inbox {
       position = new Position(lastSequence, 0);
       deliveries.add(createNotice(position, OVERFLOW_REASON));
     }
-    long policyHash = AlertRecords.hashPolicy(policy);
-    boolean isWithholding = false;
+    boolean isWithholding = previous != null && after.snapshot() == 0 && isWithheld(previous);
     for (Map.Entry<Long, AlertRecords.StoredAlert> entry :
         Iterables.limit(stored.entrySet(), limit)) {
       Alert alert = entry.getValue().alert();
       if (entry.getKey() != position.sequence() + 1) {
         deliveries.add(createNotice(new Position(entry.getKey() - 1, 0), OVERFLOW_REASON));
       }
-      position = new Position(entry.getKey(), alert.snapshot());
-      boolean isVisible =
-          alert.event() == Alert.Event.RESYNCHRONIZE
-              || policy.isUnrestricted()
-              || entry.getValue().policyHash() == policyHash;
-      if (isVisible) {
+      boolean isWithheld = isWithheld(entry.getValue());
+      position = new Position(entry.getKey(), isWithheld ? 0 : alert.snapshot());
+      if (!isWithheld) {
         deliveries.add(new Delivery(alert, position));
       } else if (!isWithholding) {
         deliveries.add(
-            new Delivery(
-                Alert.createResynchronization(
-                    "",
-                    alert.snapshot(),
-                    alert.time(),
-                    "alerts from before a change of your policy are withheld"),
-                position));
+            createNotice(position, "alerts from before a change of your policy are withheld"));
       }
-      isWithholding = !isVisible;
+      isWithholding = isWithheld;
     }
     return new Page(deliveries, position, lastSequence);
   }
@@ -142,8 +152,12 @@ public final class Inbox {
   }
 
   private long readLastSequence(Deadline deadline) {
+    return readHead(deadline).lastSequence();
+  }
+
+  private AlertRecords.InboxHead readHead(Deadline deadline) {
     byte[] head = records.readValue(AlertRecords.HEAD_PREFIX + ownerKey, deadline);
-    return head == null ? 0 : AlertRecords.InboxHead.decode(head).lastSequence();
+    return head == null ? AlertRecords.InboxHead.EMPTY : AlertRecords.InboxHead.decode(head);
   }
 
   private NavigableMap<Long, AlertRecords.StoredAlert> readAlerts(

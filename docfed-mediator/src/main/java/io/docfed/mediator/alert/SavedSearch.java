@@ -6,13 +6,17 @@ import io.docfed.mediator.query.QueryRequest;
 import io.docfed.mediator.query.QueryRequestCodec;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.io.Codecs;
 import java.time.Instant;
+import java.util.Arrays;
 
 /**
- * A search whose owner is alerted when a document starts or stops matching it. It never changes.
+ * A search whose owner is alerted when a document starts or stops matching it. Only its role
+ * changes.
  *
- * @param role the owner's, when the search was saved
- * @param policyHash that of the owner's policy at that time
+ * @param role that of the owner's latest request for searches or alerts
+ * @param policyHash that of the owner's policy when the search was saved
+ * @param encodedQuery takes a fraction of the heap of the decoded request
  * @param snapshot no commit up to this one causes an alert
  */
 public record SavedSearch(
@@ -21,7 +25,7 @@ public record SavedSearch(
     Role role,
     long policyHash,
     String name,
-    QueryRequest query,
+    byte[] encodedQuery,
     long snapshot,
     Instant time) {
   public SavedSearch(
@@ -38,9 +42,26 @@ public record SavedSearch(
         user.role(),
         AlertRecords.hashPolicy(user.policy()),
         name,
-        query,
+        Codecs.encode(output -> QueryRequestCodec.write(output, query)),
         snapshot,
         time);
+  }
+
+  public QueryRequest decodeQuery() {
+    return QueryRequestCodec.read(new ByteReader(encodedQuery));
+  }
+
+  SavedSearch withRole(Role otherRole) {
+    return new SavedSearch(id, owner, otherRole, policyHash, name, encodedQuery, snapshot, time);
+  }
+
+  /** Returns what an evaluator keeps of a search for which it has no memory. */
+  SavedSearch withoutQuery() {
+    return new SavedSearch(id, owner, role, policyHash, "", new byte[0], snapshot, time);
+  }
+
+  boolean hasQuery() {
+    return encodedQuery.length > 0;
   }
 
   byte[] encode() {
@@ -50,7 +71,7 @@ public record SavedSearch(
     output.writeString(role.name());
     output.writeSignedVarLong(policyHash);
     output.writeString(name);
-    QueryRequestCodec.write(output, query);
+    output.writeBytes(encodedQuery);
     output.writeVarLong(snapshot);
     output.writeVarLong(time.toEpochMilli());
     return output.toByteArray();
@@ -64,8 +85,14 @@ public record SavedSearch(
         Role.valueOf(input.readString()),
         input.readSignedVarLong(),
         input.readString(),
-        QueryRequestCodec.read(input),
+        readEncodedQuery(input),
         input.readVarLong(),
         Instant.ofEpochMilli(input.readVarLong()));
+  }
+
+  private static byte[] readEncodedQuery(ByteReader input) {
+    int start = input.getPosition();
+    var _ = QueryRequestCodec.read(input);
+    return Arrays.copyOfRange(input.getArray(), start, input.getPosition());
   }
 }

@@ -1,10 +1,13 @@
 package io.docfed.mediator.alert;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.query.FilterCompiler;
 import io.docfed.mediator.read.Projection;
 import io.docfed.model.catalog.Federation;
@@ -14,7 +17,8 @@ import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.DocumentData;
 import io.docfed.planner.rewrite.Condition;
-import io.docfed.planner.rewrite.FilterNormalizer;
+import io.docfed.planner.sql.DocumentAccess;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,12 +27,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the searches that a change can affect. A search with an equality among its conjuncts is
- * filed under those values, and every search is tested only if a changed row can affect it.
+ * filed under those values, and every search is tested only if a changed row can affect it. Of a
+ * large search, the index keeps only the hashes of those values, and not the compiled form.
  */
 final class SearchIndex {
   /** A value that every match of a search has. The field is null for the identity. */
@@ -37,19 +43,37 @@ final class SearchIndex {
   /** Every document has this term, under which the searches without an equality are filed. */
   private static final Term ANY_DOCUMENT = new Term(null, "");
 
-  /** A compiled search. Each instance is distinct. */
+  /** A search is large above this heap size of its compiled form and its terms. */
+  private static final int MAX_SMALL_SEARCH_BYTES = 32 << 10;
+
+  private static final int BYTES_PER_ENTRY = 512;
+  private static final int BYTES_PER_TERM = 512;
+
+  /** A search under one policy. Each instance is distinct. */
   static final class Entry {
     final SavedSearch search;
-    final FilterCompiler.Filter filter;
-    private final Condition condition;
+    final AccessPolicy policy;
+    final DocumentAccess access;
     private final Set<Field> fields = new HashSet<>();
+    private final Set<Field> termFields = new HashSet<>();
+
+    /** Null for a large search. */
+    private @Nullable CompiledSearch compiled;
+
+    /** Empty for a large search, which has the sorted hashes instead. */
     private List<Term> terms = List.of();
 
-    private Entry(SavedSearch search, FilterCompiler.Filter filter, Condition condition) {
-      this.condition = condition;
+    private int[] termHashes = {};
+
+    private Entry(SavedSearch search, AccessPolicy policy, FilterCompiler.Filter filter) {
       this.search = search;
-      this.filter = filter;
+      this.policy = policy;
+      access = filter.access();
       Projection.collectFields(filter.expression(), fields);
+    }
+
+    FilterCompiler.@Nullable Filter findFilter() {
+      return compiled == null ? null : compiled.filter();
     }
   }
 
@@ -59,6 +83,7 @@ final class SearchIndex {
   /** Grouped by the fields that they read, so that a change skips whole groups. */
   private final Map<Term, SetMultimap<Set<Field>, Entry>> entriesByTerm = new HashMap<>();
 
+  private final Set<Entry> largeEntries = new HashSet<>();
   private final Multiset<Field> termFields = HashMultiset.create();
   private final Multiset<Field> readFields = HashMultiset.create();
 
@@ -76,24 +101,39 @@ final class SearchIndex {
   }
 
   /** Of several equalities, chooses the one under whose values the fewest searches are filed. */
-  void addSearch(SavedSearch search, FilterCompiler.Filter filter) {
-    Entry entry =
-        new Entry(
-            search,
-            filter,
-            new FilterNormalizer(federation, filter.slots()).normalize(filter.expression()));
-    entry.terms =
-        listTermChoices(entry.condition)
+  void addSearch(SavedSearch search, AccessPolicy policy, CompiledSearch compiled) {
+    Entry entry = new Entry(search, policy, compiled.filter());
+    List<Term> terms =
+        listTermChoices(compiled.condition())
             .min(Comparator.comparingLong(this::countFiledSearches))
             .orElse(List.of(ANY_DOCUMENT));
+    terms.forEach(term -> Optional.ofNullable(term.field()).ifPresent(entry.termFields::add));
     entriesById.put(search.id(), entry);
     readFields.addAll(entry.fields);
-    for (Term term : entry.terms) {
+    termFields.addAll(entry.termFields);
+    if (compiled.byteCount() + (long) BYTES_PER_TERM * terms.size() > MAX_SMALL_SEARCH_BYTES) {
+      entry.termHashes = terms.stream().mapToInt(Term::hashCode).sorted().toArray();
+      largeEntries.add(entry);
+      return;
+    }
+    entry.compiled = compiled;
+    entry.terms = terms;
+    for (Term term : terms) {
       entriesByTerm
           .computeIfAbsent(term, _ -> LinkedHashMultimap.create())
           .put(entry.fields, entry);
-      Optional.ofNullable(term.field()).ifPresent(termFields::add);
     }
+  }
+
+  /** Returns 0 for a search that the index lacks. */
+  long estimateBytes(String searchId) {
+    Entry entry = entriesById.get(searchId);
+    return entry == null
+        ? 0
+        : BYTES_PER_ENTRY
+            + (entry.compiled == null ? 0 : entry.compiled.byteCount())
+            + (long) BYTES_PER_TERM * entry.terms.size()
+            + (long) Integer.BYTES * entry.termHashes.length;
   }
 
   private long countFiledSearches(List<Term> terms) {
@@ -134,6 +174,8 @@ final class SearchIndex {
       return;
     }
     entry.fields.forEach(readFields::remove);
+    entry.termFields.forEach(termFields::remove);
+    largeEntries.remove(entry);
     for (Term term : entry.terms) {
       entriesByTerm.computeIfPresent(
           term,
@@ -141,20 +183,30 @@ final class SearchIndex {
             entries.remove(entry.fields, entry);
             return entries.isEmpty() ? null : entries;
           });
-      termFields.remove(term.field());
     }
   }
 
   /** Returns the searches that can match one of the versions, and whose result may change. */
   Set<Entry> findCandidates(List<DocumentData> versions, ChangedRows changed) {
-    Set<Term> terms = new HashSet<>(Set.of(ANY_DOCUMENT));
+    Set<Term> terms = new HashSet<>();
+    IntStream.Builder hashes = IntStream.builder();
+    Consumer<Term> collector =
+        term -> {
+          if (entriesByTerm.containsKey(term)) {
+            terms.add(term);
+          }
+          if (!largeEntries.isEmpty()) {
+            hashes.add(term.hashCode());
+          }
+        };
+    collector.accept(ANY_DOCUMENT);
     for (DocumentData document : versions) {
-      terms.add(new Term(null, document.id()));
+      collector.accept(new Term(null, document.id()));
       for (Field field : termFields.elementSet()) {
         Consumer<@Nullable Object> adder =
             value -> {
-              if (value != null && entriesByTerm.containsKey(new Term(field, value))) {
-                terms.add(new Term(field, value));
+              if (value != null) {
+                collector.accept(new Term(field, value));
               }
             };
         if (field.isHeaderField()) {
@@ -175,13 +227,26 @@ final class SearchIndex {
               (fields, entries) -> {
                 if (changed.changesAny(fields)) {
                   for (Entry entry : entries) {
-                    if (changed.mayChangeResult(entry.condition)) {
+                    if (changed.mayChangeResult(requireNonNull(entry.compiled).condition())) {
                       candidates.add(entry);
                     }
                   }
                 }
               });
     }
+    int[] sortedHashes = hashes.build().sorted().toArray();
+    for (Entry entry : largeEntries) {
+      if (changed.changesAny(entry.fields) && hasCommonElement(entry.termHashes, sortedHashes)) {
+        candidates.add(entry);
+      }
+    }
     return candidates;
+  }
+
+  /** Both arrays are sorted. */
+  private static boolean hasCommonElement(int[] first, int[] second) {
+    return first.length > second.length
+        ? hasCommonElement(second, first)
+        : Arrays.stream(first).anyMatch(element -> Arrays.binarySearch(second, element) >= 0);
   }
 }

@@ -35,6 +35,9 @@ public interface SearchMatcher {
 
   void removeSearch(SavedSearch search);
 
+  /** Returns the heap size of what the matcher holds for the search, without the search itself. */
+  long estimateBytes(SavedSearch search);
+
   /** Returns the next commits, or none after a short wait. */
   Batch readBatch(long afterNumber, Deadline deadline);
 }

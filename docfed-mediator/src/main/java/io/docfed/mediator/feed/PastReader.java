@@ -22,7 +22,6 @@ import io.docfed.model.schema.Schema;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * unknown}.
  */
 public final class PastReader {
-  /** The most documents that are in memory together, for each snapshot. */
+  /** The most documents that are fetched together. Only the visited one is decoded. */
   private static final int BATCH_SIZE = 256;
 
   /** Receives one document before and after one commit. Both are valid only during the call. */
@@ -54,6 +53,9 @@ public final class PastReader {
   private final Projection projection;
   private final Set<Field> fields = new HashSet<>();
   private final QueryContext context;
+
+  /** Reserved for the rewound versions of the document that is being visited. */
+  private long overlayBytes;
 
   /** The documents also have their version and the header fields that select their sources. */
   public PastReader(FeedContext feed, Set<Field> readFields, QueryContext context) {
@@ -73,14 +75,14 @@ public final class PastReader {
     ListMultimap<DocumentId, Commit.Amendment> amendmentsById =
         Multimaps.index(amendments, Commit.Amendment::documentId);
     for (List<DocumentId> ids : Iterables.partition(amendmentsById.keySet(), BATCH_SIZE)) {
-      Map<DocumentId, DocumentState> lastStates = readStates(ids, batch.endNumber());
+      States lastStates = new States(ids, batch.endNumber());
       Predicate<DocumentId> wasUnknown =
           listUnloadedSources(batch.startNumber()).isEmpty()
               ? findUnknownDocuments(batch.startNumber())
               : _ -> true;
       // The owner's delete holds only that source's rows, and a chunked amendment may hold
       // millions.
-      Map<Long, Map<DocumentId, DocumentState>> earlierStates = new HashMap<>();
+      Map<Long, States> earlierStates = new HashMap<>();
       ids.stream()
           .flatMap(id -> amendmentsById.get(id).stream())
           .filter(commit -> commit.isChunked() || Rewinder.isCapturedDrop(commit))
@@ -89,16 +91,18 @@ public final class PastReader {
               (number, commits) ->
                   earlierStates.put(
                       number,
-                      readStates(
+                      new States(
                           Lists.transform(commits, Commit.Amendment::documentId),
                           batch.getNumberBefore(number))));
       for (DocumentId id : ids) {
-        DocumentState after = requireNonNull(lastStates.get(id));
+        DocumentState after = lastStates.takeState(id);
         for (Commit.Amendment commit : amendmentsById.get(id).reversed()) {
-          DocumentState before = earlierStates.getOrDefault(commit.getNumber(), Map.of()).get(id);
-          if (before == null && (after instanceof DocumentState.Unknown || wasUnknown.test(id))) {
+          DocumentState before;
+          if (commit.isChunked() || Rewinder.isCapturedDrop(commit)) {
+            before = requireNonNull(earlierStates.get(commit.getNumber())).takeState(id);
+          } else if (after instanceof DocumentState.Unknown || wasUnknown.test(id)) {
             before = readState(id, batch.getNumberBefore(commit.getNumber()));
-          } else if (before == null) {
+          } else {
             before =
                 Rewinder.undoCommit(
                     feed.federation(),
@@ -109,6 +113,7 @@ public final class PastReader {
           visitor.visitChange(id, commit, before, after);
           after = before;
         }
+        releaseOverlays();
       }
     }
   }
@@ -116,50 +121,87 @@ public final class PastReader {
   /** Visits the documents of a batch's bulk commit. */
   public void visitBulkCommit(CommitBatch batch, List<DocumentId> allIds, Visitor visitor) {
     for (List<DocumentId> ids : Lists.partition(allIds, BATCH_SIZE)) {
-      Map<DocumentId, DocumentState> earlierStates =
+      States earlierStates =
           batch.findBulkCommit() instanceof Commit.Import
-              ? Map.of()
-              : readStates(ids, batch.startNumber());
-      readStates(ids, batch.endNumber())
-          .forEach(
-              (id, after) ->
-                  visitor.visitChange(
-                      id, null, earlierStates.getOrDefault(id, DocumentState.ABSENT), after));
+              ? null
+              : new States(ids, batch.startNumber());
+      States laterStates = new States(ids, batch.endNumber());
+      for (DocumentId id : ids) {
+        DocumentState before =
+            earlierStates == null ? DocumentState.ABSENT : earlierStates.takeState(id);
+        visitor.visitChange(id, null, before, laterStates.takeState(id));
+        releaseOverlays();
+      }
     }
   }
 
   DocumentState readState(DocumentId id, long number) {
-    return requireNonNull(readStates(List.of(id), number).get(id));
+    return new States(List.of(id), number).takeState(id);
   }
 
-  private Map<DocumentId, DocumentState> readStates(List<DocumentId> ids, long number) {
-    Deadline deadline = context.getDeadline();
-    Map<DocumentId, DocumentState> states = new LinkedHashMap<>();
-    try {
-      fetchStates(ids, feed.log().resolveSnapshot(number, deadline), states);
-      for (Source source : listUnloadedSources(number)) {
-        states.replaceAll((_, state) -> excludeUnloaded(state, source));
-      }
-    } catch (DocfedException e) {
-      if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
-        throw e;
-      }
-      Snapshot head = feed.log().readSnapshot(deadline);
-      fetchStates(ids, head, states);
-      Rewinder rewinder = new Rewinder(feed, number, head.number(), fields, context);
-      states.replaceAll(rewinder::rewindDocument);
-      if (rewinder.hasObstacle()) {
-        return states;
-      }
+  private void releaseOverlays() {
+    context.getGovernor().releaseMemory(overlayBytes);
+    overlayBytes = 0;
+  }
+
+  /**
+   * Documents at one snapshot, which are fetched when the first is taken. A document keeps the rows
+   * that have been read from it, so this holds only those that nobody has read.
+   */
+  private final class States {
+    private final List<DocumentId> ids;
+    private final long number;
+    private final Map<DocumentId, DocumentState> statesById = new HashMap<>();
+    private List<Source> unloadedSources = List.of();
+    private Predicate<DocumentId> isUnknown = _ -> false;
+    private @Nullable Rewinder rewinder;
+
+    States(List<DocumentId> ids, long number) {
+      this.ids = ids;
+      this.number = number;
     }
-    Predicate<DocumentId> isUnknown = findUnknownDocuments(number);
-    states.replaceAll(
-        (id, state) ->
-            isUnknown.test(id)
-                ? new DocumentState.Unknown(
-                    new DocfedException(ErrorCode.SOURCE_ERROR, "one of its rows was invalid"))
-                : state);
-    return states;
+
+    /** Each id can be taken once. */
+    DocumentState takeState(DocumentId id) {
+      if (statesById.isEmpty()) {
+        fetchAll();
+      }
+      DocumentState state = requireNonNull(statesById.remove(id));
+      if (isUnknown.test(id)) {
+        return new DocumentState.Unknown(
+            new DocfedException(ErrorCode.SOURCE_ERROR, "one of its rows was invalid"));
+      }
+      for (Source source : unloadedSources) {
+        state = excludeUnloaded(state, source);
+      }
+      if (rewinder != null) {
+        state = rewinder.rewindDocument(id, state);
+      }
+      if (state instanceof PastDocument document && document.getOverlayBytes() > 0) {
+        context.getGovernor().reserveMemory(document.getOverlayBytes());
+        overlayBytes += document.getOverlayBytes();
+      }
+      return state;
+    }
+
+    private void fetchAll() {
+      Deadline deadline = context.getDeadline();
+      try {
+        fetchStates(ids, feed.log().resolveSnapshot(number, deadline), statesById);
+        unloadedSources = listUnloadedSources(number);
+      } catch (DocfedException e) {
+        if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+          throw e;
+        }
+        Snapshot head = feed.log().readSnapshot(deadline);
+        fetchStates(ids, head, statesById);
+        rewinder = new Rewinder(feed, number, head.number(), fields, deadline);
+        if (rewinder.hasObstacle()) {
+          return;
+        }
+      }
+      isUnknown = findUnknownDocuments(number);
+    }
   }
 
   /** Returns the sources of the fields whose mirrors lacked rows at the snapshot. */

@@ -5,7 +5,6 @@ import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.ImportedIds;
 import io.docfed.commitlog.LogPosition;
-import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Source;
@@ -29,7 +28,7 @@ final class Rewinder {
   private final long targetNumber;
   private final long readNumber;
   private final Set<Field> fields;
-  private final QueryContext context;
+
   private final Deadline deadline;
 
   /** The id ranges in which a source's rows have changed without listing the changes. */
@@ -39,18 +38,13 @@ final class Rewinder {
   private final @Nullable String obstacle;
 
   Rewinder(
-      FeedContext feed,
-      long targetNumber,
-      long readNumber,
-      Set<Field> fields,
-      QueryContext context) {
+      FeedContext feed, long targetNumber, long readNumber, Set<Field> fields, Deadline deadline) {
     this.feed = feed;
     log = feed.log();
     this.targetNumber = targetNumber;
     this.readNumber = readNumber;
     this.fields = fields;
-    this.context = context;
-    deadline = context.getDeadline();
+    this.deadline = deadline;
     obstacle = findObstacle();
     if (obstacle == null) {
       feed.live()
@@ -123,7 +117,7 @@ final class Rewinder {
     if (!(state instanceof PastDocument document)) {
       return state;
     }
-    context.getGovernor().reserveMemory(document.getOverlayBytes());
+
     return previous != null && previous.info().kind() != AmendmentInfo.Kind.DROP
         ? document
         : undoImport(document, undoneNumber);

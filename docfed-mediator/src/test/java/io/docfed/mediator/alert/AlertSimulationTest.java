@@ -2,6 +2,7 @@ package io.docfed.mediator.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Iterables;
 import io.docfed.commitlog.RecordStore;
@@ -13,6 +14,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.memory.MemoryPool;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -99,6 +102,138 @@ class AlertSimulationTest {
         .containsExactly("your policy has changed");
   }
 
+  @Test
+  void withheldAlertsGiveOneNoticeThatNamesNoCommit() {
+    Simulation simulation = createSimulationWithSearch();
+    simulation.headNumber += 5;
+    simulation.finishEvaluation(() -> {});
+    Inbox inbox =
+        new Inbox(
+            simulation,
+            simulation.listOwners().getFirst(),
+            new AccessPolicy("total > 1", Set.of()));
+    List<Inbox.Delivery> deliveries = new ArrayList<>();
+
+    for (Inbox.Position position = Inbox.Position.START; position.sequence() < 5; ) {
+      Inbox.Page page = inbox.readPage(position, 1, DEADLINE);
+      deliveries.addAll(page.deliveries());
+      position = page.end();
+      assertThat(position.snapshot()).isZero();
+    }
+
+    assertThat(deliveries).map(delivery -> delivery.alert().snapshot()).containsExactly(0L);
+    assertThat(inbox.readEnd(DEADLINE)).isEqualTo(new Inbox.Position(5, 0));
+  }
+
+  @Test
+  void runningEvaluatorFollowsTheOwnersLatestRole() {
+    Simulation simulation = new Simulation(1, Defect.NONE);
+    simulation.hasFaults = false;
+    simulation.policy = new AccessPolicy("total > 1", Set.of());
+    simulation.saveSearch();
+    Owner owner = simulation.listOwners().getFirst();
+    AlertEvaluator evaluator = simulation.createEvaluator();
+    var _ = evaluator.runStep(simulation.matcherFactory, DEADLINE);
+    Inbox inbox = new Inbox(simulation, owner, AccessPolicy.UNRESTRICTED);
+    assertThat(inbox.isEvaluatedUnderOtherPolicy(DEADLINE)).isTrue();
+
+    simulation.searches.updateRole(owner, Role.OFFICER, DEADLINE);
+    simulation.headNumber++;
+    var _ = evaluator.runStep(simulation.matcherFactory, DEADLINE);
+
+    assertThat(inbox.isEvaluatedUnderOtherPolicy(DEADLINE)).isFalse();
+    assertThat(readEvents(simulation, owner))
+        .containsExactly(Alert.Event.RESYNCHRONIZE, Alert.Event.STARTED_MATCHING);
+  }
+
+  @Test
+  void batchThatAlwaysFailsIsReplacedByAResynchronization() {
+    Simulation simulation = createSimulationWithSearch();
+    simulation.headNumber = 1;
+    simulation.commitListener =
+        number -> {
+          if (number == 1) {
+            throw new IllegalArgumentException("a defect");
+          }
+        };
+    AlertEvaluator evaluator = simulation.createEvaluator();
+
+    for (int step = 0; step < 20; step++) {
+      simulation.nowMillis += 4000;
+      var _ = catchThrowable(() -> evaluator.runStep(simulation.matcherFactory, DEADLINE));
+    }
+    simulation.headNumber++;
+    simulation.finishEvaluation(() -> {});
+
+    assertThat(readEvents(simulation, simulation.listOwners().getFirst()))
+        .containsExactly(Alert.Event.RESYNCHRONIZE, Alert.Event.STARTED_MATCHING);
+  }
+
+  @Test
+  void replacedEvaluatorGivesItsSuccessorMoreTimeForTheSameBatch() {
+    Simulation simulation = createSimulationWithSearch();
+    AlertEvaluator first = simulation.createEvaluator();
+    AlertEvaluator second = simulation.createEvaluator();
+    var _ = first.runStep(simulation.matcherFactory, DEADLINE);
+    var _ = second.runStep(simulation.matcherFactory, DEADLINE);
+    simulation.headNumber = 1;
+    // Each mediator needs 4 s for one call, during which the other one polls.
+    List<AlertEvaluator.Status> statusesOfFirst = new ArrayList<>();
+    simulation.nowMillis += 4000;
+    simulation.commitListener =
+        _ -> {
+          simulation.commitListener = _ -> {};
+          statusesOfFirst.add(first.runStep(simulation.matcherFactory, DEADLINE));
+          statusesOfFirst.add(first.runStep(simulation.matcherFactory, DEADLINE));
+          simulation.nowMillis += 4000;
+          statusesOfFirst.add(first.runStep(simulation.matcherFactory, DEADLINE));
+        };
+
+    assertThat(second.runStep(simulation.matcherFactory, DEADLINE))
+        .isEqualTo(AlertEvaluator.Status.CURRENT);
+
+    assertThat(statusesOfFirst).hasSize(3).containsOnly(AlertEvaluator.Status.STANDBY);
+    assertThat(readEvents(simulation, simulation.listOwners().getFirst()))
+        .containsExactly(Alert.Event.STARTED_MATCHING);
+  }
+
+  @Test
+  void searchesBeyondTheMemoryLimitSuspendOnlyThoseOfTheLargestUser() {
+    Simulation simulation = new Simulation(1, Defect.NONE);
+    simulation.hasFaults = false;
+    simulation.searchMemory = MemoryPool.createRoot(35_000);
+    Owner large = new Owner("large", "");
+    Owner small = new Owner("small", "");
+    IntStream.range(0, 4).forEach(_ -> simulation.saveSearch(large, "x".repeat(10_000)));
+    simulation.saveSearch(small, "x".repeat(11_000));
+    simulation.headNumber++;
+
+    simulation.finishEvaluation(() -> {});
+
+    assertThat(readEvents(simulation, small)).containsExactly(Alert.Event.STARTED_MATCHING);
+    assertThat(readEvents(simulation, large))
+        .containsExactlyInAnyOrder(
+            Alert.Event.ERROR,
+            Alert.Event.ERROR,
+            Alert.Event.STARTED_MATCHING,
+            Alert.Event.STARTED_MATCHING);
+    assertThat(simulation.searchMemory.getUsedBytes()).isBetween(31_000L, 35_000L);
+  }
+
+  private static Simulation createSimulationWithSearch() {
+    Simulation simulation = new Simulation(1, Defect.NONE);
+    simulation.hasFaults = false;
+    simulation.saveSearch();
+    return simulation;
+  }
+
+  private static List<Alert.Event> readEvents(Simulation simulation, Owner owner) {
+    return new Inbox(simulation, owner, AccessPolicy.UNRESTRICTED)
+        .readPage(Inbox.Position.START, 100, DEADLINE).deliveries().stream()
+            .map(delivery -> delivery.alert().event())
+            .toList();
+  }
+
   private static final class Simulation implements RecordStore, Owner.Directory {
     final int seed;
     final Defect defect;
@@ -112,6 +247,8 @@ class AlertSimulationTest {
     final SavedSearches searches = new SavedSearches(this, this::generateId);
     final Supplier<SearchMatcher> matcherFactory = EveryCommitMatcher::new;
     AccessPolicy policy = AccessPolicy.UNRESTRICTED;
+    MemoryPool searchMemory = MemoryPool.createRoot(Long.MAX_VALUE);
+    LongConsumer commitListener = _ -> {};
     boolean hasFaults = true;
     long headNumber;
     long nowMillis = 100_000;
@@ -132,7 +269,11 @@ class AlertSimulationTest {
       long skewMillis = random.nextInt(50_000);
       return new AlertEvaluator(
           new AlertEvaluator.Environment(
-              this, () -> this, () -> Instant.ofEpochMilli(nowMillis + skewMillis), random));
+              this,
+              () -> this,
+              () -> Instant.ofEpochMilli(nowMillis + skewMillis),
+              random,
+              searchMemory));
     }
 
     void run() {
@@ -202,13 +343,18 @@ class AlertSimulationTest {
     }
 
     void saveSearch() {
+      saveSearch(null, "");
+    }
+
+    /** Picks an owner if it is null. */
+    void saveSearch(@Nullable Owner owner, String sql) {
       SavedSearch search =
           new SavedSearch(
               generateId(),
-              pickOwner(),
+              owner == null ? pickOwner() : owner,
               new Principal("", Role.ANALYST, policy),
               "",
-              QueryRequest.of(""),
+              QueryRequest.of(sql),
               headNumber,
               Instant.EPOCH);
       searches.saveSearch(search, DEADLINE);
@@ -320,7 +466,7 @@ class AlertSimulationTest {
 
     @Override
     public AccessPolicy findPolicy(Owner owner, Role role) {
-      return policy;
+      return role == Role.ANALYST ? policy : AccessPolicy.UNRESTRICTED;
     }
 
     private final class EveryCommitMatcher implements SearchMatcher {
@@ -335,6 +481,11 @@ class AlertSimulationTest {
       @Override
       public void removeSearch(SavedSearch search) {
         searchesById.remove(search.id());
+      }
+
+      @Override
+      public long estimateBytes(SavedSearch search) {
+        return 0;
       }
 
       @Override
@@ -356,6 +507,7 @@ class AlertSimulationTest {
           public void findAlerts(Sink sink) {
             for (long number = endNumber; number > afterNumber; number--) {
               injectFaults();
+              commitListener.accept(number);
               sink.reportProgress();
               for (SavedSearch search : searchesById.values()) {
                 sink.addAlert(

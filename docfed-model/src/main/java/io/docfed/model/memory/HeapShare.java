@@ -14,6 +14,15 @@ public enum HeapShare {
   /** Evaluation in materialized views, on threads that no request meters. */
   VIEW_EVALUATION(1, 4),
 
+  /** The saved searches of all users, in the mediator that evaluates them. */
+  SAVED_SEARCHES(1, 4),
+
+  /** The compiled forms of large saved searches, which the collector may discard. */
+  COMPILED_SEARCHES(1, 8),
+
+  /** The values that compiling or evaluating one saved search computes. */
+  SEARCH_EVALUATION(1, 16),
+
   /** Each of the two lanes of searches that run operators on a slice. */
   VIEW_OPERATORS(1, 8),
 

@@ -11,6 +11,7 @@ import io.docfed.model.expression.Expression.ItemAggregate;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.Interpreter;
 import io.docfed.model.expression.SqlValues;
+import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
@@ -19,6 +20,7 @@ import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.Simplifier;
 import io.docfed.planner.sql.grammar.SqlParser;
 import io.docfed.planner.sql.grammar.SqlParser.ExpressionContext;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ public final class DocumentAccess {
   private final Schema schema;
   private final Set<Field> hiddenFields = new HashSet<>();
   private final Expression rowFilter;
+  private final Set<Field> filterFields = new HashSet<>();
 
   /**
    * Throws INVALID_REQUEST or a {@link SqlException} if the policy does not fit the schema.
@@ -61,6 +64,11 @@ public final class DocumentAccess {
       hiddenFields.add(field);
     }
     this.rowFilter = rowFilter == null ? Expression.TRUE : analyzeRowFilter(schema, rowFilter);
+    for (Expression node : Expressions.flatten(this.rowFilter)) {
+      if (node instanceof Expression.HeaderField(Field field)) {
+        filterFields.add(field);
+      }
+    }
   }
 
   public static DocumentAccess createUnrestricted(Schema schema) {
@@ -76,14 +84,44 @@ public final class DocumentAccess {
     return rowFilter;
   }
 
+  /** Returns the header fields that the row filter reads. */
+  public Set<Field> getFilterFields() {
+    return Collections.unmodifiableSet(filterFields);
+  }
+
   public boolean restrictsRows() {
     return !rowFilter.equals(Expression.TRUE);
   }
 
+  /** A document on which the row filter fails is hidden, since the error could quote its values. */
   public boolean permits(DocumentData document) {
-    EvaluationContext context = new EvaluationContext(new Object[0]);
-    context.setDocument(document);
-    return Interpreter.isTrue(rowFilter, context);
+    if (!restrictsRows()) {
+      return true;
+    }
+    // Neither a failed read nor the request's memory limit may count as the filter's failure.
+    filterFields.forEach(document::getHeaderValue);
+    try {
+      return new WorkMeter(null, () -> {}, _ -> {})
+          .runMetered(
+              () -> {
+                EvaluationContext context = new EvaluationContext(new Object[0]);
+                context.setDocument(document);
+                return Interpreter.isTrue(rowFilter, context);
+              });
+    } catch (DocfedException e) {
+      if (isEvaluationError(e)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Returns whether a document's values have caused the failure of an expression. */
+  public static boolean isEvaluationError(DocfedException failure) {
+    return switch (failure.getCode()) {
+      case INVALID_QUERY, INVALID_REQUEST, UNSUPPORTED_QUERY, LIMIT_EXCEEDED -> true;
+      default -> false;
+    };
   }
 
   public boolean isVisible(Fragment fragment) {

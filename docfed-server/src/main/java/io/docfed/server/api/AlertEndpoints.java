@@ -12,14 +12,13 @@ import io.docfed.commitlog.RecordStore;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.access.Role;
 import io.docfed.mediator.alert.Alert;
+import io.docfed.mediator.alert.CommitMatcher;
 import io.docfed.mediator.alert.Inbox;
 import io.docfed.mediator.alert.InboxWatcher;
 import io.docfed.mediator.alert.Owner;
 import io.docfed.mediator.alert.SavedSearch;
 import io.docfed.mediator.alert.SavedSearches;
-import io.docfed.mediator.alert.SearchMatcher;
 import io.docfed.mediator.query.QueryRequest;
-import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -116,16 +115,15 @@ public final class AlertEndpoints {
     }
     QueryRequest query = QueryEndpoints.parseQuery(fields);
     exchange.request().describe(query.sql(), query.parameters());
-    QueryContext context = exchange.request().start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS);
-    Deadline deadline = context.getDeadline();
+    Deadline deadline =
+        exchange.request().start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS).getDeadline();
     Principal user = exchange.getPrincipal();
     runtimes.callWithRetry(
         deadline,
-        runtime ->
-            context
-                .createMeter()
-                .runMetered(
-                    () -> runtime.mediator().createMatcher().compileSearch(query, user.policy())));
+        runtime -> {
+          runtime.mediator().createMatcher().checkSearch(query, user.policy());
+          return true;
+        });
     SavedSearch search =
         new SavedSearch(
             generateId(),
@@ -135,9 +133,10 @@ public final class AlertEndpoints {
             query,
             readSnapshot(deadline),
             Instant.now());
+    searches.updateRole(search.owner(), user.role(), deadline);
     searches.saveSearch(search, deadline);
     exchange.setStatus(HttpResponseStatus.CREATED.code());
-    exchange.writeJson(describeSearch(search).put("snapshot", readSnapshot(deadline)));
+    exchange.writeJson(describeSearch(search, query).put("snapshot", readSnapshot(deadline)));
   }
 
   private long readSnapshot(Deadline deadline) {
@@ -145,13 +144,13 @@ public final class AlertEndpoints {
         deadline, runtime -> runtime.mediator().commitLog().readSnapshot(deadline).number());
   }
 
-  private static ObjectNode describeSearch(SavedSearch search) {
+  private static ObjectNode describeSearch(SavedSearch search, QueryRequest query) {
     return Json.createObject()
         .put("id", search.id())
         .put("name", search.name())
-        .put("sql", search.query().sql())
-        .putPOJO("parameters", search.query().parameters())
-        .put("time_zone", search.query().time().zone().getId())
+        .put("sql", query.sql())
+        .putPOJO("parameters", query.parameters())
+        .put("time_zone", query.time().zone().getId())
         .put("time", search.time().toString());
   }
 
@@ -160,11 +159,24 @@ public final class AlertEndpoints {
         exchange.request().start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS).getDeadline();
     ObjectNode body = Json.createObject();
     ArrayNode list = body.putArray("saved_searches");
-    SearchMatcher matcher = runtimes.getCurrent().mediator().createMatcher();
-    for (SavedSearch search : searches.listSearches(findOwner(exchange), deadline)) {
-      list.add(
-          describeSearch(search)
-              .put("error", matcher.putSearch(search, exchange.getPrincipal().policy())));
+    CommitMatcher matcher = runtimes.getCurrent().mediator().createMatcher();
+    Owner owner = findOwner(exchange);
+    searches.updateRole(owner, exchange.getPrincipal().role(), deadline);
+    for (SavedSearch search : searches.listSearches(owner, deadline)) {
+      deadline.check();
+      QueryRequest query = search.decodeQuery();
+      exchange
+          .request()
+          .getTicket()
+          .reserveMemory(
+              SqlValues.estimateBytes(query.sql()) + SqlValues.estimateBytes(query.parameters()));
+      ObjectNode description = describeSearch(search, query).putNull("error");
+      try {
+        matcher.checkSearch(query, exchange.getPrincipal().policy());
+      } catch (DocfedException e) {
+        description.put("error", e.getMessage());
+      }
+      list.add(description);
     }
     exchange.writeJson(body);
   }
@@ -188,7 +200,7 @@ public final class AlertEndpoints {
     boolean numbersAsStrings = parameters.getBoolean("numbers_as_strings", false);
     Deadline deadline =
         exchange.request().start(QueryEndpoints.DEFAULT_TIMEOUT_MILLIS).getDeadline();
-    Inbox inbox = openInbox(exchange);
+    Inbox inbox = openInbox(exchange, deadline);
     Inbox.Page page =
         inbox.readPage(
             findPosition(inbox, parameters.findString("after"), deadline), limit, deadline);
@@ -206,8 +218,12 @@ public final class AlertEndpoints {
   }
 
   /** Frees the request's slot, because from now on it mostly waits. */
-  private Inbox openInbox(Exchange exchange) {
-    Inbox inbox = new Inbox(records, findOwner(exchange), exchange.getPrincipal().policy());
+  private Inbox openInbox(Exchange exchange, Deadline deadline) {
+    Owner owner = findOwner(exchange);
+    Inbox inbox = new Inbox(records, owner, exchange.getPrincipal().policy());
+    if (inbox.isEvaluatedUnderOtherPolicy(deadline)) {
+      searches.updateRole(owner, exchange.getPrincipal().role(), deadline);
+    }
     exchange.request().getTicket().suspend();
     return inbox;
   }
@@ -241,7 +257,7 @@ public final class AlertEndpoints {
                 "duration_ms", 0, MAX_STREAM_TIME.toMillis(), MAX_STREAM_TIME.toMillis()));
     Deadline deadline =
         exchange.request().start(MAX_STREAM_TIME.multipliedBy(2).toMillis()).getDeadline();
-    Inbox inbox = openInbox(exchange);
+    Inbox inbox = openInbox(exchange, deadline);
     exchange.setHeader(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
     Inbox.Page page =
         inbox.readPage(findPosition(inbox, after, deadline), MAX_PAGE_ALERTS, deadline);

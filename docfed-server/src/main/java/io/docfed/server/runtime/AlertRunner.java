@@ -8,6 +8,8 @@ import io.docfed.mediator.alert.InboxWatcher;
 import io.docfed.mediator.alert.SearchMatcher;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
+import io.docfed.model.memory.HeapShare;
+import io.docfed.model.memory.MemoryPool;
 import io.docfed.server.auth.AccountDirectory;
 import io.docfed.server.auth.AccountOwners;
 import java.security.SecureRandom;
@@ -48,7 +50,8 @@ public final class AlertRunner implements AutoCloseable {
                 log.getRecords(),
                 () -> new AccountOwners(accounts.readLatest()),
                 InstantSource.system(),
-                new SecureRandom()));
+                new SecureRandom(),
+                MemoryPool.PROCESS.createChild(HeapShare.SAVED_SEARCHES)));
     startLoop(
         "alert-evaluator",
         () -> {
