@@ -48,6 +48,16 @@ public final class DefinitionLog {
         : ClusterDefinition.decode(change.definition()).resolveOwnCommit(change.getNumber());
   }
 
+  /** Returns the version under which a commit was made, or null in a log without a definition. */
+  public @Nullable ClusterDefinition findVersionAt(long commitNumber, Deadline deadline) {
+    long version = log.readHead(deadline).definitionVersion();
+    while (version > CommitLog.INITIAL_DEFINITION_VERSION
+        && requireNonNull(log.readDefinition(version, deadline)).getNumber() > commitNumber) {
+      version--;
+    }
+    return findVersion(version, deadline);
+  }
+
   /** Returns the versions below {@code endVersion}, oldest first. */
   public List<ClusterDefinition> listVersionsBefore(long endVersion, Deadline deadline) {
     return LongStream.range(CommitLog.INITIAL_DEFINITION_VERSION, endVersion)

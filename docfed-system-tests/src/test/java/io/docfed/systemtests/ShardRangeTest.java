@@ -12,16 +12,21 @@ import io.docfed.benchmark.customs.CustomsDataSet;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.ClusterConnection;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.Decision;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.definition.change.Vote;
 import io.docfed.mediator.load.Importer;
 import io.docfed.model.Deadline;
 import io.docfed.model.DefinitionChangedException;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.config.FederationLoader;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.client.RemoteSources;
 import io.docfed.source.client.ShardImport;
+import io.docfed.source.node.definition.RangeValidation;
 import io.docfed.source.store.BulkLoad;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
@@ -29,6 +34,7 @@ import io.docfed.systemtests.fixture.CommitPause;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
+import io.docfed.systemtests.fixture.PostgresServer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -184,6 +190,74 @@ class ShardRangeTest {
     assertThat(
             federation.getClient(0).sendQuery("SELECT count(*) AS n FROM dossiers").getColumn("n"))
         .containsExactly("200");
+  }
+
+  @Test
+  void emptyNodeGeneratesAnImportAgainAfterFieldsWereDroppedAndAdded() throws Exception {
+    ObjectNode customs = new CustomsConfig(0).removeViews().removeFilters().toTree();
+    customs.withObject("/sources/port").put("view", "SELECT dossier_id, *, parties FROM dossiers");
+    federation = LocalFederation.start(customs, List.of(), 1);
+    importGenerated(false);
+    customs.withObject("/fields").remove("carrier");
+    customs.withObject("/collections").putObject("notes").put("number", "INTEGER");
+    customs
+        .withObject("/sources/port")
+        .put("view", "SELECT dossier_id, *, parties, notes FROM dossiers");
+    customs.withObject("/sources/port").remove("store");
+    federation.applyDefinition(customs);
+    first = federation.getClient(0);
+    String sql = "SELECT *, parties FROM dossiers ORDER BY dossier_id LIMIT 200";
+    JsonNode expectedRows = first.sendQuery(sql).requireSuccess().get("rows");
+    assertThat(expectedRows).hasSize(200);
+
+    federation.eraseNode("port-s0-r0");
+    federation.restartNodes(customs, "port-s0-r0");
+
+    first.waitUntilSourcesAreReachable();
+    assertThat(first.sendQuery(sql).requireSuccess().get("rows")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void voteForARangeExpiresWithAnAmendmentBelowAReadOnlyHeader() throws Exception {
+    try (PostgresServer postgres = PostgresServer.start()) {
+      postgres
+          .getServer()
+          .execute(
+              "postgres", "CREATE TABLE orders (id bigint PRIMARY KEY, total integer NOT NULL)");
+      ObjectNode original = parseFederation("1", "1");
+      original
+          .withObject("/sources/headers")
+          .put("read_only", true)
+          .putObject("store")
+          .put("type", "postgresql")
+          .set(
+              "options", Json.MAPPER.valueToTree(postgres.getServer().getStoreOptions("postgres")));
+      ObjectNode edited = original.deepCopy();
+      edited.withObject("/sources/items").set("shards", new YAMLMapper().readTree(ADDED_RANGE));
+      Federation proposed = FederationLoader.parse(edited.toString());
+      federation = LocalFederation.start(original, List.of(), 1);
+      ObjectNode change =
+          Json.parseObject("{\"insert\": {\"items\": [{\"number\": 1, \"price\": 1}]}}");
+      Deadline deadline = Deadline.createUnlimited();
+
+      runClient(
+          (config, sources, log) -> {
+            RangeValidation validation =
+                new RangeValidation(config.federation(), proposed, log, sources);
+            Vote.Accepted vote = (Vote.Accepted) validation.vote(deadline);
+            assertThatNoException()
+                .isThrownBy(
+                    () ->
+                        postgres
+                            .getServer()
+                            .execute("postgres", "INSERT INTO orders VALUES (150, 1)"));
+            federation.getClient(0).sendAmendment("orders", 150, change).requireSuccess();
+
+            assertThat(log.commitDefinition(2, new byte[0], vote.precondition(), deadline))
+                .isInstanceOf(Decision.Conflict.class);
+            assertThat(validation.vote(deadline)).asString().contains("id 150 is in use");
+          });
+    }
   }
 
   @Test

@@ -46,7 +46,55 @@ public final class DefinitionPlanner {
 
   /** Returns an edited federation file with the layout that continues the active one. */
   public String continueLayout(String fileName, String text) {
-    return continueLayout(fileName, text, StoredLayout.of(before));
+    String continued = continueLayout(fileName, text, StoredLayout.of(before));
+    checkRenames(
+        ConfigNode.parse(fileName, text), FederationLoader.parse(fileName, continued).getSchema());
+    return continued;
+  }
+
+  /**
+   * The layout takes an entry whose new name exists for an applied one. If the earlier name exists
+   * too, that holds only for an entry of the active file that still has both parts.
+   */
+  private void checkRenames(ConfigNode file, Schema after) {
+    Map<String, ConfigNode> activeEntries =
+        ConfigNode.parse(ClusterDefinition.FILE_NAME, active.federationText()).getMap("renamed");
+    file.getMap("renamed")
+        .forEach(
+            (key, entry) -> {
+              int separator = key.indexOf('.');
+              Fragment fragment =
+                  separator < 0
+                      ? after.getHeader()
+                      : after.findCollection(key.substring(0, separator));
+              if (fragment == null) {
+                return;
+              }
+              List<String> names = List.of(key.substring(separator + 1), entry.asString());
+              ConfigNode activeEntry = activeEntries.get(key);
+              boolean isApplied =
+                  activeEntry != null
+                      && activeEntry.asString().equals(entry.asString())
+                      && hasParts(after, fragment.index(), names);
+              if (!isApplied
+                  && !names.getFirst().equals(names.getLast())
+                  && hasParts(before.getSchema(), fragment.index(), names)) {
+                throw entry.createError(
+                    "the name %s is in use; apply its rename or drop first. If this entry has already been applied, delete it"
+                        .formatted(entry.asString()));
+              }
+            });
+  }
+
+  /** The parts of the header are its fields and the collections. */
+  private static boolean hasParts(Schema schema, int fragmentIndex, List<String> names) {
+    Fragment fragment = schema.findFragment(fragmentIndex);
+    return fragment != null
+        && names.stream()
+            .allMatch(
+                name ->
+                    fragment.findField(name) != null
+                        || (fragment.isHeader() && schema.findCollection(name) != null));
   }
 
   /** Returns the federation file of an earlier version, unless it has what was discarded since. */

@@ -12,6 +12,7 @@ import io.docfed.model.config.ConfigException;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +88,31 @@ class DefinitionPlannerTest {
     assertThatThrownBy(() -> createPlan(ORIGINAL.replace(text, replacement)))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void refusesARenameOntoANameInUse() {
+    for (String edited :
+        List.of(
+            ORIGINAL.replace("  quantity: INTEGER\n", "") + "renamed: {quantity: total}\n",
+            ORIGINAL + "renamed: {quantity: total, total: quantity}\n",
+            ORIGINAL.replace("items", "lines").replace(", price: BIGINT", "")
+                + "renamed: {items: lines, lines.price: number}\n")) {
+      assertThatThrownBy(() -> createPlan(edited))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageFindingMatch("new.yaml:\\d+: renamed.* is in use");
+    }
+  }
+
+  @Test
+  void appliedRenameStaysInTheFileWhileItsEarlierNameIsUsedAgain() {
+    String renamed = ORIGINAL.replace("note:", "remark:") + "renamed: {note: remark}\n";
+    activate(renamed);
+    String reused = renamed.replace("  remark:", "  note: DATE?\n  remark:");
+    activate(reused);
+
+    assertThat(createPlan(reused).steps()).isEmpty();
+    assertThatThrownBy(() -> createPlan(renamed)).hasMessageContaining("remark is in use");
   }
 
   @Test

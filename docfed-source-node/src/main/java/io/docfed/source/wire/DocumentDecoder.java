@@ -100,8 +100,8 @@ public final class DocumentDecoder {
   }
 
   /**
-   * Returns null for a row of a dropped collection. A backup of a later version may have values
-   * that the store would lose.
+   * Returns null for a row of a dropped collection, or of a header whose fields at the source were
+   * all dropped. A backup of a later version may have values that the store would lose.
    */
   private static @Nullable Row readRow(
       Schema schema, Source source, ByteReader input, int fragmentIndex) {
@@ -112,6 +112,9 @@ public final class DocumentDecoder {
     Fragment fragment = schema.findFragment(fragmentIndex);
     row = fragment == null ? row : row.removeDroppedValues(fragment);
     FragmentView view = fragment == null ? null : source.findView(fragment);
+    if (view == null && fragmentIndex == Schema.HEADER_INDEX && row.equals(Row.of())) {
+      return null;
+    }
     if (view == null || !view.coversRow(row)) {
       throw new DocfedException(
           ErrorCode.SOURCE_ERROR,

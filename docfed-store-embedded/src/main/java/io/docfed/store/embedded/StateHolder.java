@@ -1,10 +1,12 @@
 package io.docfed.store.embedded;
 
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.IdList;
 import io.docfed.source.store.HeapBudget;
 import io.docfed.store.embedded.segment.ReadValidator;
 import io.docfed.store.embedded.segment.Segment;
+import io.docfed.store.embedded.state.RowSet;
 import io.docfed.store.embedded.state.SegmentView;
 import io.docfed.store.embedded.state.StoreState;
 import java.util.ArrayList;
@@ -148,8 +150,8 @@ final class StateHolder implements AutoCloseable {
 
   /**
    * Commits the batch with imported segments, and then the changes. An id that the store already
-   * holds keeps its document. The log must hold no change to an imported id: see {@link
-   * #hasLoggedChanges}.
+   * holds keeps its document, unless that has only dropped rows. The log must hold no change to an
+   * imported id: see {@link #hasLoggedChanges}.
    */
   void attach(
       Manifest.Batch batch,
@@ -158,7 +160,10 @@ final class StateHolder implements AutoCloseable {
       List<DocumentChange> changes) {
     runLocked(
         () -> {
-          List<SegmentView> existing = current.checkpoint().getSegments();
+          List<SegmentView> existing =
+              current.checkpoint().getSegments().stream()
+                  .map(view -> shadowDroppedDocuments(view, imported))
+                  .toList();
           List<SegmentView> segments = new ArrayList<>(existing);
           for (SegmentView view : imported) {
             int[] heldOrdinals =
@@ -177,6 +182,33 @@ final class StateHolder implements AutoCloseable {
               position,
               logged.sequenceNumber());
         });
+  }
+
+  /** Only a merge discards a document whose fields and collections here have all been dropped. */
+  private SegmentView shadowDroppedDocuments(SegmentView view, List<SegmentView> imported) {
+    List<FragmentView> views = current.state().schema().getViews();
+    return view.shadow(
+        validator.runRead(
+            () ->
+                imported.stream()
+                    .flatMapToInt(view::streamCommonOrdinals)
+                    .filter(view::isLive)
+                    .filter(
+                        ordinal ->
+                            views.stream()
+                                .noneMatch(
+                                    part ->
+                                        hasValues(
+                                            part, view.getRows(ordinal, part.fragment().index()))))
+                    .sorted()
+                    .toArray()));
+  }
+
+  /** A header row may have outlived its fields, and belong to a view that was added since. */
+  private static boolean hasValues(FragmentView view, RowSet rows) {
+    return rows.size() > 0
+        && (!view.fragment().isHeader()
+            || view.fields().stream().anyMatch(field -> rows.getHeaderValue(field) != null));
   }
 
   /**

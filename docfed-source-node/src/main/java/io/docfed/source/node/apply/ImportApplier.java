@@ -2,8 +2,14 @@ package io.docfed.source.node.apply;
 
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.definition.ClusterDefinition;
+import io.docfed.definition.DefinitionLog;
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
+import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
+import io.docfed.model.catalog.Source;
 import io.docfed.source.client.StatusReason;
 import io.docfed.source.client.StatusReason.Code;
 import io.docfed.source.node.lifecycle.ReplicaContext;
@@ -60,7 +66,7 @@ final class ImportApplier {
     if (loggedImport != null) {
       stageLoggedImport(data, committed.importId(), origin, loggedImport);
     } else if (!tryStageFromParent(data, committed) && manifest != null && manifest.length > 0) {
-      stageGeneratedImport(data, committed.importId(), origin, GeneratedImport.decode(manifest));
+      stageGeneratedImport(data, committed, origin, GeneratedImport.decode(manifest));
     }
     if (data.imports.findFinished(committed.importId()) != null) {
       prefetcher.listImportedIds(data.store, committed);
@@ -94,7 +100,8 @@ final class ImportApplier {
    * copy of files is tried once before that.
    */
   private void stageGeneratedImport(
-      ShardData data, String importId, Shard origin, GeneratedImport generatedImport) {
+      ShardData data, Commit.Import committed, Shard origin, GeneratedImport generatedImport) {
+    String importId = committed.importId();
     ImportDigest staged = data.imports.findFinished(importId);
     if (irreproducibleImportIds.contains(importId)
         || (staged != null && generatedImport.matches(staged))) {
@@ -106,19 +113,40 @@ final class ImportApplier {
     }
     stagingListener.accept(
         Code.COPYING.withMessage("it is generating import " + importId + " again"));
-    ImportDigest digest =
-        data.imports.generate(importId, generatedImport, origin, _ -> lifetime.check());
-    if (generatedImport.matches(digest)) {
-      data.imports.finish(importId, digest.documentCount());
-    } else {
+    try {
+      ImportDigest digest = generateUnderOwnDefinition(data, committed, origin, generatedImport);
+      if (generatedImport.matches(digest)) {
+        data.imports.finish(importId, digest.documentCount());
+        return;
+      }
       LOG.warn(
           "Generator {} no longer computes the documents of import {}: the checksum is {}, expected {}",
           generatedImport.generatorName(),
           importId,
           digest.checksum(),
           generatedImport.checksum());
-      data.imports.discard(importId);
-      irreproducibleImportIds.add(importId);
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.INVALID_REQUEST) {
+        throw e;
+      }
+      LOG.warn("Import {} cannot be generated again: {}", importId, e.getMessage());
     }
+    data.imports.discard(importId);
+    irreproducibleImportIds.add(importId);
+  }
+
+  /** A later definition may have other fields, views and ranges, and so give other documents. */
+  private ImportDigest generateUnderOwnDefinition(
+      ShardData data, Commit.Import committed, Shard origin, GeneratedImport generatedImport) {
+    ClusterDefinition definition =
+        new DefinitionLog(log).findVersionAt(committed.getNumber(), lifetime);
+    Federation federation = definition == null ? null : definition.createFederation();
+    Source source = federation == null ? null : federation.findSource(origin.source().name());
+    return data.imports.generate(
+        committed.importId(),
+        generatedImport,
+        source == null ? origin : new Shard(origin.index(), source, origin.number()),
+        federation == null ? null : federation.getSchema(),
+        _ -> lifetime.check());
   }
 }

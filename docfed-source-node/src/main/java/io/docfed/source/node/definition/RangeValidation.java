@@ -94,7 +94,24 @@ public final class RangeValidation {
       }
     }
     checkedPosition = position;
-    return new Vote.Accepted(DefinitionPrecondition.forIds(position.number()));
+    return new Vote.Accepted(createPrecondition(position.number()));
+  }
+
+  /**
+   * The log sees a new id as a create or an import only if it has all headers and rows. Otherwise
+   * any commit of the shards that now hold the range's ids may be that id's first.
+   */
+  private DefinitionPrecondition createPrecondition(long snapshot) {
+    boolean hasManagedHeaders =
+        active.getRootGroup().sources().stream().allMatch(Source::isManaged);
+    return firstIdsBySource.keySet().stream()
+        .filter(source -> !hasManagedHeaders || !source.isManaged())
+        .flatMap(
+            source ->
+                active.getShards(source).stream()
+                    .filter(shard -> shard.getRange().equals(source.ranges().getLast())))
+        .map(shard -> DefinitionPrecondition.forShard(shard.getName(), snapshot))
+        .reduce(DefinitionPrecondition.forIds(snapshot), DefinitionPrecondition::and);
   }
 
   /**

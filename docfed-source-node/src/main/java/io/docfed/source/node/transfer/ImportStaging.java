@@ -3,18 +3,22 @@ package io.docfed.source.node.transfer;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.load.DocumentGenerator;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Document;
+import io.docfed.model.value.Row;
 import io.docfed.source.client.ResumableImports;
 import io.docfed.source.client.ShardImport;
 import io.docfed.source.node.prepare.Reservations;
@@ -30,6 +34,7 @@ import io.docfed.source.wire.ImportDigest;
 import io.docfed.source.wire.LoadChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,11 +206,17 @@ public final class ImportStaging {
    *
    * @param origin this shard, or the ancestor for which the import has committed. The digest is of
    *     all its documents
+   * @param originSchema that of origin's definition, which may have parts that were dropped since,
+   *     or null for the active one
    * @param progress receives the document count so far, from any thread, and stops the work by
    *     throwing
    */
   public ImportDigest generate(
-      String importId, GeneratedImport generatedImport, Shard origin, LongConsumer progress) {
+      String importId,
+      GeneratedImport generatedImport,
+      Shard origin,
+      @Nullable Schema originSchema,
+      LongConsumer progress) {
     synchronized (generationLock) {
       UnfinishedImport staged = unfinished.get(importId);
       ImportDigest digest = staged == null ? finished.get(importId) : staged.generatedDigest;
@@ -213,12 +224,16 @@ public final class ImportStaging {
         return digest;
       }
       discard(importId);
-      return runGenerator(importId, generatedImport, origin, progress);
+      return runGenerator(importId, generatedImport, origin, originSchema, progress);
     }
   }
 
   private ImportDigest runGenerator(
-      String importId, GeneratedImport generatedImport, Shard origin, LongConsumer progress) {
+      String importId,
+      GeneratedImport generatedImport,
+      Shard origin,
+      @Nullable Schema originSchema,
+      LongConsumer progress) {
     UnfinishedImport staged = begin(importId);
     DocumentGenerator generator = DocumentGenerator.getByName(generatedImport.generatorName());
     // The threads divide the shard's own range, outside which they would have nothing to do.
@@ -233,6 +248,7 @@ public final class ImportStaging {
     long maxThreadCount =
         Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, runtime.availableProcessors());
     int threadCount = (int) Math.clamp(idCount / MIN_IDS_PER_THREAD, 1, maxThreadCount);
+    Schema generatedSchema = Objects.requireNonNullElse(originSchema, schema);
     List<Callable<Boolean>> parts = new ArrayList<>();
     for (int i = 0; i < threadCount; i++) {
       long firstId = startId + idCount * i / threadCount;
@@ -241,14 +257,14 @@ public final class ImportStaging {
           () -> {
             try (BulkLoad load = OwnIdLoad.begin(store, shard, importId)) {
               generator.generateShard(
-                  schema,
+                  generatedSchema,
                   origin,
                   generatedImport.parameters(),
                   firstId,
                   lastId,
                   document -> {
-                    load.add(document);
-                    staged.checksum.add(ImportDigest.hashDocument(schema, document));
+                    load.add(originSchema == null ? document : projectDocument(document));
+                    staged.checksum.add(ImportDigest.hashDocument(generatedSchema, document));
                     long count = staged.documentCount.incrementAndGet();
                     if (count % PROGRESS_INTERVAL == 0) {
                       staged.activityNanos = System.nanoTime();
@@ -271,6 +287,20 @@ public final class ImportStaging {
     ImportDigest digest = new ImportDigest(staged.documentCount.get(), staged.checksum.sum());
     staged.generatedDigest = digest;
     return digest;
+  }
+
+  /** Returns the rows of an earlier schema's document that the source's views still have. */
+  private Document projectDocument(Document document) {
+    List<List<Row>> rows =
+        new ArrayList<>(Collections.nCopies(schema.fragmentIndexCount(), List.of()));
+    for (FragmentView view : shard.source().views()) {
+      if (view.fragment().index() < document.rowsByFragment().size()) {
+        rows.set(
+            view.fragment().index(),
+            Lists.transform(document.getRows(view.fragment()), row -> row.project(view.fields())));
+      }
+    }
+    return new Document(document.id(), rows);
   }
 
   private static void awaitPart(Future<Boolean> part) {

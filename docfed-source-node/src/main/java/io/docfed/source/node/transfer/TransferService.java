@@ -154,7 +154,7 @@ public final class TransferService implements AutoCloseable {
     sendItem(
         call,
         storage
-            .call(data -> data.imports.generate(importId, generatedImport, shard, progress))
+            .call(data -> data.imports.generate(importId, generatedImport, shard, null, progress))
             .encode());
   }
 
