@@ -13,7 +13,8 @@ import java.util.Map;
  * 200..299, and materialized views 300 and above. The highest number is that of {@link DiskUsage}.
  *
  * <p>A handler's {@link io.docfed.model.DocfedException} reaches the caller with its code and
- * message. Any other exception is logged, and reaches the caller as {@code INTERNAL}.
+ * message. Any other exception is logged, and reaches the caller as {@code INTERNAL}, unless the
+ * routes are {@linkplain #close closed}.
  */
 public final class Routes {
   /** Serves a call and returns nothing. */
@@ -28,6 +29,7 @@ public final class Routes {
 
   private final Map<Integer, Handler> handlers = new HashMap<>();
   private Handler fallback = Routes::refuseUnknownMethod;
+  private volatile boolean isClosed;
 
   /** Adds a handler that runs on the event loop, never blocks, and ends the call now or later. */
   @CanIgnoreReturnValue
@@ -64,7 +66,24 @@ public final class Routes {
 
   /** Runs the handler of the call's method. No handler may be added concurrently. */
   public void dispatch(ServerCall call) {
-    call.runHandler(handlers.getOrDefault(call.getMethod(), fallback));
+    call.routes = this;
+    if (isClosed) {
+      call.fail(call.createStoppingError());
+    } else {
+      call.runHandler(handlers.getOrDefault(call.getMethod(), fallback));
+    }
+  }
+
+  /**
+   * Makes the node unreachable for new calls, and for running calls that fail unexpectedly. An
+   * owner calls this before it closes the executors and the files that the handlers use.
+   */
+  public void close() {
+    isClosed = true;
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   private static void refuseUnknownMethod(ServerCall call) {

@@ -4,6 +4,7 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,9 @@ public final class ServerCall {
 
   /** Whether the caller has received a stream item. Used only on the event loop. */
   boolean hasSentItem;
+
+  /** The routes that have dispatched the call last. */
+  volatile @Nullable Routes routes;
 
   private final ServerConnection connection;
   private final Request request;
@@ -78,13 +82,29 @@ public final class ServerCall {
   /** Ends the call with an error. Anything but a {@link DocfedException} is also logged. */
   public void fail(Throwable failure) {
     DocfedException error;
-    if (failure instanceof DocfedException expected) {
+    Routes owner = routes;
+    if (owner != null && owner.isClosed() && mayResultFromClosing(failure)) {
+      LOG.debug("A call of query {} met a stopping node", QueryId.format(getQueryId()), failure);
+      error = createStoppingError();
+    } else if (failure instanceof DocfedException expected) {
       error = expected;
     } else {
       LOG.error("A call of query {} failed", QueryId.format(getQueryId()), failure);
       error = new DocfedException(ErrorCode.INTERNAL, failure.toString());
     }
     connection.sendFrame(this, Frames.ERROR, Frames.encodeError(error));
+  }
+
+  /** A bounded executor that has shut down looks like a full one. */
+  private static boolean mayResultFromClosing(Throwable failure) {
+    return !(failure instanceof DocfedException expected)
+        || expected.getCode() == ErrorCode.INTERNAL
+        || expected.getCode() == ErrorCode.OVERLOADED;
+  }
+
+  DocfedException createStoppingError() {
+    return new DocfedException(
+        ErrorCode.SOURCE_UNREACHABLE, "node " + getNodeName() + " is stopping");
   }
 
   /**

@@ -104,6 +104,34 @@ class TransportTest {
   }
 
   @Test
+  void callThatReachesAClosedExecutorFindsTheNodeUnreachable() throws Exception {
+    ExecutorService executor = Executors.newSingleThreadExecutor();
+    CompletableFuture<ServerCall> accepted = new CompletableFuture<>();
+    Routes closingRoutes = new Routes().addInline(HANG, accepted::complete);
+    Topology.Node closingNode = createNode("closing");
+    try (RpcServer _ = serverTransport.listen(closingNode, closingRoutes)) {
+      CompletableFuture<byte[]> response = new CompletableFuture<>();
+      clientTransport
+          .connect(closingNode)
+          .send(
+              TrafficClass.INTERACTIVE,
+              HANG,
+              MESSAGE,
+              Deadline.createUnlimited(),
+              ResponseListener.createCompleting(response));
+      ServerCall call = accepted.get();
+      closingRoutes.close();
+      executor.shutdown();
+
+      call.runHandler(_ -> executor.execute(() -> call.respond(MESSAGE)));
+
+      assertThatThrownBy(response::get)
+          .cause()
+          .hasFieldOrPropertyWithValue("code", ErrorCode.SOURCE_UNREACHABLE);
+    }
+  }
+
+  @Test
   void successorSharesTheConnectionAndKeepsItsOwnVersion() throws InterruptedException {
     Transport first = clientTransport.bindTo(DefinitionBinding.of(1));
     Peer earlier = first.connect(node);

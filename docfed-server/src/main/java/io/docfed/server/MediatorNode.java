@@ -249,6 +249,7 @@ public final class MediatorNode implements AutoCloseable {
     resources.register(mediator::close);
     Routes routes = mediator.createPeerRoutes(admission);
     views.getHost().addRoutes(routes);
+    resources.register(routes::close);
     Map<Topology.Node, Peer> monitorPeers = new HashMap<>();
     Consumer<NodeDefinition> publisher =
         published -> {

@@ -295,6 +295,7 @@ public final class SourceNode implements AutoCloseable {
     state.enter(SourceNodeStatus.State.DRAINING, StatusReason.NONE);
     Deadline drainDeadline = Deadline.after(DRAIN_TIMEOUT);
     drainDeadline.pollUntil(() -> subqueries.getActiveCount() == 0);
+    routes.close();
     monitor.close();
     ruleMonitor.close();
     follower.close();

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -65,15 +64,7 @@ public final class ImportStager implements AutoCloseable {
           action.accept(new ByteReader(call.getPayload()));
           call.respond(new byte[0]);
         };
-    routes.addInline(
-        method,
-        call -> {
-          try {
-            threads.execute(() -> call.runHandler(handler));
-          } catch (RejectedExecutionException _) {
-            throw createRefusal("the views of this definition are closed");
-          }
-        });
+    routes.addInline(method, call -> threads.execute(() -> call.runHandler(handler)));
   }
 
   /** Throws DocfedException if this process does not stage the import. */

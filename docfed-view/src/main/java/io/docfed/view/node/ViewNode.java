@@ -164,6 +164,7 @@ public final class ViewNode implements AutoCloseable {
     ViewQueryService queries = new ViewQueryService(federation, next);
     resources.register(queries::close);
     queries.addRoutes(routes);
+    resources.register(routes::close);
 
     if (previous != null) {
       Deadline.after(READY_TIMEOUT).pollUntil(next::isReady);

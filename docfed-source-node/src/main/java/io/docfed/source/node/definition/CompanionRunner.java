@@ -80,7 +80,9 @@ final class CompanionRunner implements Closeable {
   public void close() throws IOException {
     Running last = running;
     running = null;
+    Routes lastRoutes = routes;
     routes = createRoutes();
+    lastRoutes.close();
     if (last != null) {
       try (Transport transport = last.transport()) {
         transport.getBinding().setMayAdvance(false);

@@ -37,7 +37,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
@@ -109,15 +108,7 @@ public final class TransferService implements AutoCloseable {
             runningCalls.remove(call);
           }
         };
-    routes.addInline(
-        method,
-        call -> {
-          try {
-            executor.execute(() -> call.runHandler(responder));
-          } catch (RejectedExecutionException _) {
-            throw new DocfedException(ErrorCode.SOURCE_UNREACHABLE, "the node is stopping");
-          }
-        });
+    routes.addInline(method, call -> executor.execute(() -> call.runHandler(responder)));
   }
 
   /** Ends the calls that wait for a stalled disk. Most have no deadline. */
