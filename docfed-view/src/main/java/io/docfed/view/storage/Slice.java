@@ -38,6 +38,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -271,10 +272,18 @@ public final class Slice implements AutoCloseable {
     publishState(position, gaps);
   }
 
-  /** Applies one version in several writes. A crash between them loses the slice. */
+  /**
+   * Applies one version. A document of several parts takes several writes, and a crash between them
+   * loses the slice.
+   */
   public void writeParts(
       long version, List<DocumentChange> parts, LogPosition position, List<SliceState.Gap> gaps) {
-    versions.apply(version, parts, summarizeChanges(parts, position, gaps));
+    if (parts.stream().map(DocumentChange::id).distinct().count() == parts.size()) {
+      versions.applyBatch(
+          new TreeMap<>(Map.of(version, parts)), summarizeChanges(parts, position, gaps));
+    } else {
+      versions.apply(version, parts, summarizeChanges(parts, position, gaps));
+    }
     publishState(position, gaps);
   }
 
