@@ -43,8 +43,8 @@ A longer fixed timeout would break the 2 s bound on failover. Backing off whenev
 
 JRaft also gives a heartbeat only 200 ms, and then resends the entries in flight. Calls now get 5 s. That change was not measured alone.
 
-Not solved: when the machine starves the nodes for longer than the timeout, the leader still steps down. In the runs with slow fsyncs, with two shared cores, and at a load
-average of 150, 2,000 commits/s then piled up and some timed out after 5 s.
+When the machine starved the nodes for longer than the timeout, the leader still stepped down. In the runs with slow fsyncs, with two shared cores, and at a load
+average of 150, 2,000 commits/s then piled up and some timed out after 5 s. It now [keeps its term for 5 s](bugs/starved-leader-steps-down.md).
 
 ## The archive
 

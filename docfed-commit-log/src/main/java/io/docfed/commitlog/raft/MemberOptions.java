@@ -15,6 +15,9 @@ import java.util.List;
 final class MemberOptions extends NodeOptions {
   private static final int HEARTBEAT_MILLIS = 80;
 
+  /** How long a leader keeps its term without answers from a majority. */
+  static final int STEP_DOWN_MILLIS = 5000;
+
   private final RaftNetwork network;
 
   MemberOptions(List<String> memberNames, Path directory, RaftNetwork network) {
@@ -49,6 +52,16 @@ final class MemberOptions extends NodeOptions {
     setElectionTimeoutMs(timeoutMillis);
     getRaftOptions().setMaxElectionDelayMs(timeoutMillis * 5 / 8);
     getRaftOptions().setElectionHeartbeatFactor(timeoutMillis / HEARTBEAT_MILLIS);
+  }
+
+  /**
+   * No read uses the lease, so it only decides when a leader steps down. Followers replace a failed
+   * leader by their own timers. Stepping down as early would cost an election whenever they are
+   * slow.
+   */
+  @Override
+  public int getLeaderLeaseTimeoutMs() {
+    return Math.max(STEP_DOWN_MILLIS, super.getLeaderLeaseTimeoutMs());
   }
 
   static Path getLogDirectory(Path directory) {

@@ -304,7 +304,8 @@ final class RaftNetwork {
   /**
    * Takes the candidate's term first, which bounds the terms of all votes for {@link
    * RecoveryProtocol}. JRaft refuses a candidate whose addition this member's log lacks, although
-   * only that candidate may be able to win.
+   * only that candidate may be able to win. A leader grants none: JRaft's would as soon as one
+   * follower is late.
    */
   private Message answerPreVote(NodeImpl node, RequestVoteRequest request) {
     RaftInternals.raiseTerm(node, request.getTerm() - 1);
@@ -318,7 +319,7 @@ final class RaftNetwork {
                     .build());
     return answer instanceof RequestVoteResponse vote
             && vote.getGranted()
-            && !preVotes.tryGrant(request, Utils.monotonicMs())
+            && (node.isLeader(false) || !preVotes.tryGrant(request, Utils.monotonicMs()))
         ? vote.toBuilder().setGranted(false).build()
         : answer;
   }

@@ -100,6 +100,10 @@ final class LogProcesses implements AutoCloseable {
     return leader.get();
   }
 
+  long getTerm(int index) {
+    return LogNodeStatus.fetch(peers.get(index), Deadline.afterMillis(60_000)).term();
+  }
+
   private static LogNodeStatus fetchStatus(Peer peer) {
     try {
       return LogNodeStatus.fetch(peer, Deadline.afterMillis(2000));

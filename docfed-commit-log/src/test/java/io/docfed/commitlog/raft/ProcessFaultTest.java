@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.model.Deadline;
 import io.docfed.model.change.Snapshot;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +38,31 @@ class ProcessFaultTest {
 
       assertThat(cluster.waitForLeader()).isNotEqualTo(oldLeader);
       assertThat(commitUpdate(log, "after", 1, "east")).isEqualTo(firstNumber + 1);
+    }
+  }
+
+  @Test
+  void leaderKeepsItsTermWhileItsOnlyFollowerIsSlow() throws Exception {
+    try (LogProcesses cluster = new LogProcesses(root)) {
+      cluster.startAll();
+      CommitLog log = cluster.connect();
+      int stoppedIndex = (cluster.waitForLeader() + 1) % 3;
+      cluster.killNode(stoppedIndex);
+      commitUpdate(log, "first", 1, "east");
+      int leader = cluster.waitForLeader();
+      int follower = 3 - leader - stoppedIndex;
+      long term = cluster.getTerm(leader);
+      Deadline stepDown = Deadline.afterMillis(MemberOptions.STEP_DOWN_MILLIS);
+      commitUpdate(log, "before", 1, "east");
+
+      cluster.sendSignal(follower, "STOP");
+      Thread.sleep(3L * ElectionBackoff.MIN_TIMEOUT_MILLIS);
+      cluster.sendSignal(follower, "CONT");
+
+      commitUpdate(log, "after", 1, "east");
+      long laterTerm = cluster.getTerm(leader);
+      assumeTrue(!stepDown.isExpired(), "the machine has lengthened the pause");
+      assertThat(laterTerm).isEqualTo(term);
     }
   }
 
