@@ -27,3 +27,16 @@ Longest-first ordering was not built. Surefire keeps those times in a file that 
 
 
 With about 60,000 more lines of code and tests, two runs took 14 min 44 s and 13 min 46 s, the second with almost nothing beside it. In that one, the first compressed call of `TransportTest` got no answer for 1.2 s. The likely cause, not confirmed, is that zstd's native library was extracted on an event loop while ten clusters started on the same disk. With compression forced on, a transport now loads it at its creation. With `auto`, the first connection from another machine still loads it on an event loop.
+
+## Intermittent failures
+
+Each cause but the last was confirmed by forcing it. No workload, seed or limit changed.
+
+| Test | Cause | Forced by | Change |
+|---|---|---|---|
+| `TransactionTest`, `XX000` | [The product](bugs/stopping-node-fails-request.md) | A call that is held across the close | In the product |
+| `ProcessFaultTest`, no leader | [The product](bugs/starved-leader-steps-down.md) | 16 busy loops on the test's one core | In the product |
+| `ImportHistoryTest`, "no slice was built again" | The test listed the slices while the empty cluster's layout was still in use | Reading the layout every 8 s instead of every second: it failed, and passes after the change | It waits until both view nodes hold a share. [A second cause](bugs/kill-rebuilds-view-slice.md) was in the product |
+| `ViewQueryTest`, 1 call instead of 2 | The query's first look at the outdated bounds started their background read, which ended before its second look. The commit had invalidated them | A pause of 300 ms after that start: it failed, and passes after the change | The test holds the background read back |
+| MySQL's `RandomHistoryTest`, lock wait timeout | One thread drove three transactions on interleaved ids, and one waited for another's gap lock | 25 seeds with a lock timeout of 1 s: 1 failed on MySQL and 3 on MariaDB, and none after the change | Each session's ids lie between two permanent rows |
+| MongoDB's `LiveStreamTest`, error 388 | The server refused the test's own write of 16 MB as too large for a cache of 256 MB | Not forced. Seen once, at a load average of 150 | The test server's cache is 1 GB |

@@ -87,7 +87,7 @@ class ImportHistoryTest {
               "--import", file.toString(), "--view-nodes", "2", "--mediators", "2", "--no-warm-up")
           .requireSuccess();
       List<ApiClient> clients = List.of(cluster.createClient(0), cluster.createClient(1));
-      clients.forEach(ApiClient::waitUntilViewsAreBuilt);
+      clients.forEach(ImportHistoryTest::waitUntilLayoutIsBalanced);
       List<Path> slices = listSlices(cluster);
 
       try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -116,6 +116,28 @@ class ImportHistoryTest {
       // A node deletes the slices that it has handed over. Coverage is complete, so none is lost.
       assertThat(listSlices(cluster)).as("no slice was built again").isSubsetOf(slices);
     }
+  }
+
+  /**
+   * The empty cluster's layout gives all ids to one view node, whose views are ready too. The first
+   * import replaces that layout, and both nodes then create slices.
+   */
+  private static void waitUntilLayoutIsBalanced(ApiClient client) {
+    Polling.waitUntil(
+        "both view nodes hold their share of the dossiers",
+        () -> {
+          List<JsonNode> replicas =
+              client.sendGet("/v1/views").requireSuccess().get("views").valueStream().toList();
+          List<Long> documentCounts =
+              replicas.stream()
+                  .filter(replica -> replica.get("name").asText().equals("all_dossiers"))
+                  .map(replica -> replica.path("document_count").asLong())
+                  .toList();
+          return replicas.stream()
+                  .allMatch(replica -> replica.get("state").asText().equals("ready"))
+              && documentCounts.stream()
+                  .allMatch(count -> count > 0 && count < MAX_ID / STORED_ID_STEP);
+        });
   }
 
   private void injectFaults(ProcessCluster cluster) throws IOException, InterruptedException {

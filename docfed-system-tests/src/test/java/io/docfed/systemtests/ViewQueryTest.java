@@ -275,8 +275,13 @@ class ViewQueryTest {
 
     federation.recordCommit(DocumentId.of(150));
     assertThat(callCount.getAsLong()).isEqualTo(1);
-    federation.recordCommit(DocumentId.of(350));
-    assertThat(callCount.getAsLong()).isEqualTo(2);
+    federation.getViews().shardListLock.lock();
+    try {
+      federation.recordCommit(DocumentId.of(350));
+      assertThat(callCount.getAsLong()).isEqualTo(2);
+    } finally {
+      federation.getViews().shardListLock.unlock();
+    }
     Polling.waitUntil("the bounds are read again", () -> callCount.getAsLong() == 1);
   }
 

@@ -248,8 +248,9 @@ final class MongoServer {
                 "--nounixsocket",
                 "--dbpath",
                 directory.toString(),
+                // A smaller cache can refuse a write of a 16 MB document with its pre-image.
                 "--wiredTigerCacheSizeGB",
-                "0.25",
+                "1",
                 "--setParameter",
                 "enableTestCommands=1")
             .redirectErrorStream(true)

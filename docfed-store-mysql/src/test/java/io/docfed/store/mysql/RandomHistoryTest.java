@@ -10,7 +10,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Seeded histories of interleaved transactions on a real server, with streams that resume at any
- * earlier position. Each session has ids of its own, so none waits for another.
+ * earlier position. Each session has ids of its own between two permanent rows of its own, so none
+ * waits for another's row locks, or for the gap locks of its duplicate-key checks.
  */
 class RandomHistoryTest {
   private static final int SESSION_COUNT = 3;
@@ -18,7 +19,9 @@ class RandomHistoryTest {
   private static final String RULES =
       """
       DELETE FROM items; DELETE FROM orders;
-      ALTER TABLE items ADD FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE, ADD CHECK (quantity < 10)""";
+      ALTER TABLE items ADD FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE, ADD CHECK (quantity < 10);
+      INSERT INTO orders (id) VALUES (0), (4), (10), (14), (20), (24);
+      INSERT INTO items SELECT id, 0, 0 FROM orders""";
 
   private enum State {
     IDLE,
@@ -66,7 +69,7 @@ class RandomHistoryTest {
 
   private State runStep(MysqlConnection session, int index, State state) throws IOException {
     if (state != State.XA_PREPARED && random.nextInt(3) > 0) {
-      writeRows(session, index + SESSION_COUNT * random.nextInt(3));
+      writeRows(session, 10 * index + 1 + random.nextInt(3));
       return state;
     }
     int choice = random.nextInt(4);
