@@ -8,7 +8,7 @@ A database can lose commits: by a failover to an asynchronous standby, a restore
 
 - **D1** A mirror never lacks a committed amendment, unless an operator has discarded it, or the owner has overwritten it in a database that held it.
 - **D2** A mirror never has a part of an amendment that the log lacks, unless an operator has accepted it.
-- **D3** An amendment is written at most once in each history of the database. Without an operator, it is written again only if the ledger proves its loss, and the fields that it changed have their before-images.
+- **D3** An amendment is written at most once in each history of the database. [Only an operator](bugs/live-amendment-rewritten-by-guess.md) writes it again.
 
 ## The two records
 
@@ -20,9 +20,9 @@ A comparison reads the ledger, and then the log's list from the watermark on.
 
 | Finding | Meaning | Action |
 |---|---|---|
-| An attempt without an entry | lost | written again if D3 allows, else diverged |
+| An attempt without an entry | lost | diverged |
 | An entry or a watermark that the log lacks | newer | diverged |
-| A lost attempt, and no watermark of this history of the log | unproven | diverged. The new watermark says so until nothing is lost |
+| A lost attempt, and no watermark of this history of the log | unproven | diverged. Only `reconcile` creates the ledger then |
 | A prepared transaction of another history | [inherited](bugs/restored-log-rolls-back-amendments.md) | committed if the log has it, else diverged |
 
 The same table has [records](recovery-from-databases.md#live-sources) for a recovery, which a comparison does not read.
@@ -31,8 +31,8 @@ The same table has [records](recovery-from-databases.md#live-sources) for a reco
 
 ```
  new session ──> resolve prepared ──> compare ──> agree ──> open the stream ──> compare on its server ──> scan or stream
-      ^           transactions          │  ^                                       (only before a scan)        │
-      │                        lost     v  │ written again                                                     │
+      ^           transactions          │                                       and before each commit         │
+      │                        lost     v                                                                      │
       ├──────────── every 2 s ─────── DIVERGED                                                                 │
       └──────── no echo by the next barrier, an aborted attempt's echo, a missing ledger, any failure ─────────┘
 ```
@@ -40,6 +40,7 @@ The same table has [records](recovery-from-databases.md#live-sources) for a reco
 - A session compares before it commits anything. Its lease and the resolution of the earlier attempts make the log's list final.
 - A scan's rows come from the stream's server, which may not be the writer's. So the comparison is repeated there, after the slot exists.
 - While a stream continues, every attempt up to its position has had its echo, and the later ones are in the checkpoint. A new session holds its first batch until those have echoed: an owner's change of a rolled-back row would carry the old values of the amendment's fields.
+- A divergence marks the checkpoint as outdated. A stream has the loss and the repair as separate transactions, so the next holder must scan.
 - The node keeps no state. Writing again is an ordinary transaction that also inserts the attempt's entry and rewrites the watermark unchanged. The primary key and that compare-and-set make a paused or deposed node harmless. `--discard` only inserts the entry, and `--keep-newer` deletes entries. A later restore brings the question back, as it should.
 - A document's lost amendments are written in commit order, and those after an undecided one wait.
 
@@ -49,10 +50,7 @@ The same table has [records](recovery-from-databases.md#live-sources) for a reco
 |---|---|---|
 | What bounds the table | a watermark | Deleting by age: a restore from an older backup would look complete |
 | Where the log's list is | an index that the commit writes | Scanning the shard's commits: a day has 1.7 million captures of each source, and they expire |
-| What must match | the changed fields | Whole rows: a failover also loses the owner's last changes of other columns, which the amendment never wrote |
-| A field that already has the new value | an operator decides | Calling it settled infers the writer from a value |
-| A delete that reaches unmapped data | an operator decides | The owner may have added it on the promoted database, and no before-image shows that. A review found this |
-| A missing ledger | an operator decides | Writing again: a dump of only the mapped tables would redo every amendment that the owner had undone |
+| Who writes a lost amendment | an operator | Writing it if the changed fields have their before-images, as 0.3.0 did: those may belong to a reused id or an unfinished restore |
 | Triggers | they run again, and a second write restores the logged values | Without it, a trigger that adds to a header's total adds twice, because the logged change includes its effect |
 | What a diverged source serves | its last mirror, within `max_staleness` | Following the database except for the disputed documents would keep searches running, but a snapshot would no longer be a prefix of the owner's transactions |
 

@@ -68,6 +68,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The live source {{ $labels.source }} does not follow its database."
+      - alert: DocfedLiveSourceDiverged
+        expr: 'max by (source) (docfed_live_diverged) == 1'
+        labels: {severity: critical}
+        annotations:
+          summary: "The database of {{ $labels.source }} and the commit log have other amendments. Run: docfed source reconcile {{ $labels.source }}"
       - alert: DocfedLiveSourceRetainsWal
         expr: 'max by (source) (docfed_live_retained_wal_bytes) > 10e9'
         for: 5m

@@ -2,6 +2,8 @@ package io.docfed.capture;
 
 import io.docfed.capture.amendment.AttemptRegistry;
 import io.docfed.capture.amendment.AttemptResolver;
+import io.docfed.capture.amendment.DivergenceException;
+import io.docfed.capture.amendment.LedgerWatch;
 import io.docfed.capture.amendment.OwnerAmendments;
 import io.docfed.capture.amendment.Reconciler;
 import io.docfed.capture.batch.Batch;
@@ -60,6 +62,7 @@ final class CaptureSession implements AutoCloseable {
   private final OwnerAmendments amendments;
   private final AttemptResolver resolver;
   private final AttemptRegistry attempts;
+  private final LedgerWatch ledger;
   private final BatchCommitter committer;
   private Batch batch;
 
@@ -100,9 +103,8 @@ final class CaptureSession implements AutoCloseable {
     this.lease = lease;
     Checkpoint checkpoint = lease.getCheckpoint();
     if (checkpoint.isOutdated()) {
-      resynchronizationReason = "the cluster was restored from an incremental backup";
-      LOG.warn(
-          "Source {} needs a resynchronization: {}", environment.source(), resynchronizationReason);
+      resynchronizationReason =
+          "it had diverged, or the cluster was restored from an incremental backup";
     }
     position = checkpoint.position();
     BatchComparison.State state =
@@ -112,7 +114,11 @@ final class CaptureSession implements AutoCloseable {
     resolver = amendments.bindCluster(checkpoint.clusterId());
     List<String> committedIds = resolver.resolveEarlierAttempts(checkpoint.attemptIds());
     Reconciler reconciler = amendments.createReconciler();
-    boolean hasLedger = reconciler.restoreAmendments();
+    ledger = checkAgreement(reconciler, lease);
+    if (checkpoint.isOutdated()) {
+      LOG.warn(
+          "Source {} needs a resynchronization: {}", environment.source(), resynchronizationReason);
+    }
     if (isScanning) {
       lease.setPhase(
           checkpoint.isInitial()
@@ -126,8 +132,8 @@ final class CaptureSession implements AutoCloseable {
                 .database()
                 .resumeStream(checkpoint.clusterId(), position, environment.lifetime())
             : environment.database().createStream(checkpoint.clusterId(), environment.lifetime());
-    if (isScanning && hasLedger) {
-      verifyLedger(reconciler, stream);
+    if (ledger.hasLedger()) {
+      initializeLedger(reconciler, ledger, stream);
     }
     if (isScanning) {
       lease.setPhase(
@@ -142,9 +148,25 @@ final class CaptureSession implements AutoCloseable {
     nextStatusNanos = nextCommitNanos + STATUS_INTERVAL_NANOS;
   }
 
-  private static void verifyLedger(Reconciler reconciler, ChangeStream stream) {
+  /**
+   * The stream has the loss and the operator's repair as separate transactions, and a batch could
+   * end between them. So any later holder must resynchronize.
+   */
+  private static LedgerWatch checkAgreement(Reconciler reconciler, CaptureLease lease) {
     try {
-      reconciler.verifyLedger(stream);
+      return reconciler.checkAgreement();
+    } catch (DivergenceException e) {
+      lease.commit(lease.getCheckpoint().invalidate(), null, null);
+      throw e;
+    }
+  }
+
+  /** The stream may have reached another server than the writer, or a later state. */
+  private static void initializeLedger(
+      Reconciler reconciler, LedgerWatch ledger, ChangeStream stream) {
+    try {
+      ledger.verifyLedger(stream, _ -> false);
+      reconciler.initializeLedger();
     } catch (RuntimeException e) {
       stream.close();
       throw e;
@@ -288,6 +310,7 @@ final class CaptureSession implements AutoCloseable {
             "its database has committed an amendment that the commit log lacks, as after a manual COMMIT PREPARED");
       }
       attempts.receiveEcho(attemptId);
+      ledger.recordEcho(attemptId);
       return;
     }
     LeaderTime time = barriers.receiveBarrier(token);
@@ -306,6 +329,7 @@ final class CaptureSession implements AutoCloseable {
     stream.verifyContinuity();
     IdList incompleteIds;
     try {
+      ledger.verifyLedger(stream, attempts::isAwaited);
       incompleteIds =
           unreadIds == null || unreadIds.isEmpty()
               ? committer.compareAndCommit(batch, new BatchCommitter.Progress(position, freshAsOf))

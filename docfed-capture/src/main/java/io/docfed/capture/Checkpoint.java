@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param hiddenIds see {@link BatchComparison.State}
  * @param attemptIds the amendments' attempts that may have committed, and have no echo up to the
  *     position
- * @param isOutdated whether a restore has replayed later commits on the mirror
+ * @param isOutdated whether a restore has replayed later commits on the mirror, or the source has
+ *     diverged
  */
 public record Checkpoint(
     long clusterId,
@@ -28,9 +29,11 @@ public record Checkpoint(
   /** Returns the checkpoint from which capture resynchronizes, whatever its database holds. */
   public static byte[] invalidate(byte[] encoded) {
     Checkpoint old = decode(encoded);
-    return old.isInitial()
-        ? encoded
-        : new Checkpoint(old.clusterId, old.position, IdRange.ALL, old.attemptIds, true).encode();
+    return old.isInitial() ? encoded : old.invalidate().encode();
+  }
+
+  Checkpoint invalidate() {
+    return isInitial() ? this : new Checkpoint(clusterId, position, IdRange.ALL, attemptIds, true);
   }
 
   /** Returns whether the first load has not been committed. */

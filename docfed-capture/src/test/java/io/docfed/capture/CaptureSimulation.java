@@ -124,7 +124,7 @@ final class CaptureSimulation implements SimulatedAttempt.Cluster {
           }
           session = new CaptureSession(environment, lease, amendments, resynchronizationReason);
         }
-        if (injectsFaults && random.nextInt(10) == 0) {
+        if (!injectsFaults || random.nextInt(10) == 0) {
           renewLease();
         }
         session.runStep();

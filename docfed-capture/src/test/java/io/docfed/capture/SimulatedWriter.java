@@ -13,6 +13,7 @@ import io.docfed.model.change.RowSelection;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.LedgerEntry;
@@ -132,6 +133,14 @@ final class SimulatedWriter implements OwnerWriter {
   public List<WriteRule> listWriteRules() {
     return List.of();
   }
+
+  @Override
+  public Set<Field> listGeneratedFields() {
+    return Set.of();
+  }
+
+  @Override
+  public void markInUse() {}
 
   @Override
   public void reset() {}

@@ -228,6 +228,11 @@ public final class AttemptRegistry {
     return attemptsById.containsKey(attemptId) && !isUndecided(attemptId);
   }
 
+  /** Returns whether the attempt is prepared, or its echo has not arrived. */
+  public synchronized boolean isAwaited(String attemptId) {
+    return attemptsById.containsKey(attemptId);
+  }
+
   public synchronized void receiveEcho(String attemptId) {
     attemptsById.remove(attemptId);
   }

@@ -117,6 +117,10 @@ final class Ledger {
     return watermarkEntry != null;
   }
 
+  @Nullable LedgerEntry getWatermarkEntry() {
+    return watermarkEntry;
+  }
+
   boolean isProven() {
     return watermark.historyId().equals(names.getHistoryId());
   }

@@ -1,5 +1,6 @@
 package io.docfed.capture.amendment;
 
+import com.google.common.collect.Lists;
 import io.docfed.capture.CaptureEnvironment;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
@@ -16,22 +17,42 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import io.docfed.source.capture.OwnerWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One committed amendment's rows at a source whose database lacks them. */
 final class LostChange {
+  /**
+   * The log does not say which rows a trigger wrote, and such a row collides with the trigger's
+   * second run. A later order is tried if the database refuses an earlier one.
+   */
+  enum WriteOrder {
+    /** Like the amendment itself, so deferred constraints hold. */
+    ALL_ROWS,
+    /** Reads the rows again after each write. */
+    ROW_BY_ROW,
+    /** Like ROW_BY_ROW, with the header first and then the collections from the last. */
+    ROW_BY_ROW_REVERSED
+  }
+
   private final CaptureEnvironment environment;
   private final DocumentId id;
+  private final Set<Field> generatedFields;
   private final SortedMap<RowKey, RowChange> changesByKey = new TreeMap<>();
 
-  LostChange(CaptureEnvironment environment, Commit.Amendment amendment) {
+  LostChange(
+      CaptureEnvironment environment, Commit.Amendment amendment, Set<Field> generatedFields) {
     this.environment = environment;
+    this.generatedFields = generatedFields;
     id = amendment.documentId();
     for (ShardChange part : amendment.changes()) {
       if (Shard.parseSourceName(part.shardName()).equals(environment.source().name())) {
@@ -53,20 +74,94 @@ final class LostChange {
   /**
    * Writes the change again. It keeps the fields that the amendment did not change.
    *
-   * @param overwrites whether to also replace values that differ from the before-images
-   * @throws DocfedException VERSION_CONFLICT for such a value otherwise
+   * @param isDryRun whether to throw VERSION_CONFLICT for what an operator should know before a
+   *     write: values that differ from the before-images, and deletes of unmapped data
    */
-  void writeRows(LockedDocument document, boolean overwrites) {
-    DocumentChange change = rebaseChange(document, overwrites);
-    if (!overwrites) {
+  void writeRows(LockedDocument document, WriteOrder order, boolean isDryRun) {
+    Set<Integer> insertedFragments = listInsertedCollections();
+    if (!insertedFragments.isEmpty()) {
+      lockDocumentIfPossible(document);
+    }
+    DocumentChange change = rebaseChange(document, !isDryRun);
+    if (isDryRun) {
       checkDeletes(document, change);
     }
-    document.writeChange(change);
-    // The logged rows include what triggers wrote, and those triggers have now run a second time.
-    DocumentChange correction = rebaseChange(document, true);
-    if (!correction.rows().isEmpty()) {
-      document.writeChange(correction);
+    List<RowChange> stored = new ArrayList<>();
+    if (order == WriteOrder.ALL_ROWS) {
+      stored.addAll(document.writeChange(omitComputedFields(change.rows())).rows());
+    } else {
+      for (RowKey key : listKeysInOrder(change, order)) {
+        List<RowChange> remaining =
+            rebaseChange(document, true).rows().stream()
+                .filter(row -> RowKey.ofChange(id, row).equals(key))
+                .toList();
+        stored.addAll(document.writeChange(omitComputedFields(remaining)).rows());
+      }
     }
+    // The logged rows include what triggers wrote, and those triggers have now run a second time.
+    List<RowChange> corrections = new ArrayList<>(rebaseChange(document, true).rows());
+    SortedMap<RowKey, Row> currentRows = document.lockRows(document.getSelection());
+    for (RowChange row : stored) {
+      RowKey key = RowKey.ofChange(id, row);
+      // A sequence gives a trigger's item another key than the logged one, which would double it.
+      if (row.before() == null
+          && insertedFragments.contains(row.fragmentIndex())
+          && !changesByKey.containsKey(key)) {
+        corrections.add(new RowChange(row.fragmentIndex(), currentRows.get(key), null));
+      }
+    }
+    if (!corrections.isEmpty()) {
+      document.writeChange(new DocumentChange(id, corrections));
+    }
+  }
+
+  private Set<Integer> listInsertedCollections() {
+    return changesByKey.values().stream()
+        .filter(row -> row.before() == null && row.fragmentIndex() != Schema.HEADER_INDEX)
+        .map(RowChange::fragmentIndex)
+        .collect(Collectors.toSet());
+  }
+
+  /** An amendment whose triggers wrote further rows has locked its whole document too. */
+  private void lockDocumentIfPossible(LockedDocument document) {
+    try {
+      document.lockRows(RowSelection.ofDocument(id));
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED && e.getCode() != ErrorCode.SOURCE_ERROR) {
+        throw e;
+      }
+    }
+  }
+
+  private List<RowKey> listKeysInOrder(DocumentChange change, WriteOrder order) {
+    List<RowChange> rows = new ArrayList<>(OwnerWriter.orderWrites(change.rows()));
+    if (order == WriteOrder.ROW_BY_ROW_REVERSED) {
+      rows.sort(
+          Comparator.comparingInt(
+              row ->
+                  row.after() == null || row.fragmentIndex() == Schema.HEADER_INDEX
+                      ? Integer.MIN_VALUE
+                      : -row.fragmentIndex()));
+    }
+    return Lists.transform(rows, row -> RowKey.ofChange(id, row));
+  }
+
+  /** Leaves the updates of computed fields to the triggers, so that no trigger runs needlessly. */
+  private DocumentChange omitComputedFields(List<RowChange> rows) {
+    List<RowChange> reduced = new ArrayList<>();
+    for (RowChange row : rows) {
+      Row before = row.before();
+      Row after = row.after();
+      if (before != null && after != null) {
+        for (Field field : listChangedFields(row)) {
+          if (environment.source().getDatabase().computedFields().contains(field)) {
+            after = after.with(field, before.get(field));
+          }
+        }
+      }
+      reduced.add(new RowChange(row.fragmentIndex(), before, after));
+    }
+    return new DocumentChange(id, reduced);
   }
 
   /** No before-image shows whether the owner has added the unmapped data since. */
@@ -155,7 +250,9 @@ final class LostChange {
     FragmentView view = Objects.requireNonNull(findView(change));
     Row row = current == null ? new Row(new Object[view.fragment().rowWidth()]) : current;
     for (Field field : current == null ? view.fields() : fields) {
-      row = field.equals(Schema.VERSION_FIELD) ? row : row.with(field, after.get(field));
+      if (!field.equals(Schema.VERSION_FIELD) && !generatedFields.contains(field)) {
+        row = row.with(field, after.get(field));
+      }
     }
     return row;
   }

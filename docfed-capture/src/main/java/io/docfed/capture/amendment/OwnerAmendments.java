@@ -319,6 +319,7 @@ public final class OwnerAmendments implements AutoCloseable {
    */
   public void expireAttempts() {
     expireAttempts(LOCK_EXPIRY, AttemptResolver.DECISION_TIMEOUT);
+    runOrLog(() -> getWriter().markInUse());
     AttemptResolver bound = resolver;
     if (bound != null) {
       runOrLog(() -> bound.resolveAbandonedAttempts(registry));
@@ -326,16 +327,7 @@ public final class OwnerAmendments implements AutoCloseable {
     long nanos = environment.clock().getAsLong();
     if (isStreaming && nanos - lastCompactionNanos >= COMPACTION_INTERVAL.toNanos()) {
       lastCompactionNanos = nanos;
-      runOrLog(this::compactLedger);
-    }
-  }
-
-  private void compactLedger() {
-    AttemptRegistry session = registry;
-    if (!createReconciler().compactLedger()) {
-      requestResynchronization(
-          session,
-          "its ledger has been emptied, dropped, restored, or taken over by a copy of the cluster");
+      runOrLog(createReconciler()::compactLedger);
     }
   }
 

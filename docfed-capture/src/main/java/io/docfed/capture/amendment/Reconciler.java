@@ -11,8 +11,7 @@ import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
-import io.docfed.source.capture.ChangeStream;
-import io.docfed.source.capture.ContinuityException;
+import io.docfed.model.schema.Field;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.source.wire.OwnerCall.Reconcile;
@@ -27,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a database and the log agree about the amendments. It keeps no state, and each of its
- * writes is conditional on the {@link Ledger}, so any node may run it at any time.
+ * Compares a database's amendments with the log's, and applies an operator's decision about a
+ * difference. It keeps no state, and each of its writes is conditional on the {@link Ledger}, so
+ * any node may run it at any time.
  */
 public final class Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
@@ -41,13 +41,6 @@ public final class Reconciler {
           ErrorCode.INVALID_REQUEST,
           ErrorCode.LIMIT_EXCEEDED,
           ErrorCode.SOURCE_ERROR);
-
-  private enum WriteMode {
-    /** Tries the write, and rolls it back. */
-    DRY_RUN,
-    IF_UNCHANGED,
-    OVERWRITE
-  }
 
   private final CaptureEnvironment environment;
   private final Supplier<OwnerWriter> writer;
@@ -92,97 +85,87 @@ public final class Reconciler {
   }
 
   /**
-   * Writes the lost amendments again whose before-images match. Every attempt of the earlier
-   * sessions must have been resolved.
+   * Compares the ledger with the log, and writes nothing: the database may be a restore in
+   * progress. Every attempt of the earlier sessions must have been resolved.
    *
-   * @return whether the source has a ledger
-   * @throws DivergenceException if an operator must decide about others
+   * @throws DivergenceException if an operator must decide
    */
-  public boolean restoreAmendments() {
-    boolean canWrite = environment.source().hasPreparedWrites();
-    boolean isAmended = !readAttempts(0).isEmpty();
-    if (!canWrite && !isAmended) {
-      return false;
+  public LedgerWatch checkAgreement() {
+    boolean hasLedger = environment.source().hasPreparedWrites() || isAmended();
+    if (hasLedger) {
+      hasLedger = tryUseLedger(this::checkLedger);
     }
-    Ledger ledger;
+    return new LedgerWatch(names, this::compareEntries, hasLedger);
+  }
+
+  private boolean isAmended() {
+    return !readAttempts(0).isEmpty();
+  }
+
+  /** Capture continues if only amendments lack a privilege. */
+  @CanIgnoreReturnValue
+  private boolean tryUseLedger(Runnable work) {
     try {
-      ledger = readCompactedLedger();
-      if (canWrite) {
-        getRecords().writeKnownSources();
-      }
+      work.run();
+      return true;
     } catch (DocfedException e) {
-      // Capture continues if only amendments lack a privilege.
-      if (isAmended || e.getCode() != ErrorCode.SOURCE_ERROR) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR || isAmended()) {
         throw e;
       }
       return false;
     }
+  }
+
+  private void checkLedger() {
+    Ledger ledger = compareEntries(writer.get().readLedger());
     if (!names.listInheritedNames().isEmpty()) {
-      throw new DivergenceException(
-          "its database has prepared transactions from before a restore of the cluster, or of a copy of it; run `docfed source reconcile %s`"
-              .formatted(environment.source()));
-    }
-    while (canWrite
-        && ledger.isProven()
-        && writeAttempts(ledger, _ -> true, WriteMode.IF_UNCHANGED).size()
-            < ledger.getLostAttempts().size()) {
-      ledger = readCompactedLedger();
+      throw createDivergence(
+          "has prepared transactions from before a restore of the cluster, or of a copy of it");
     }
     if (!ledger.agreesWithLog()) {
-      throw new DivergenceException(describeDivergence(ledger));
+      throw createDivergence(
+          ledger.getLostAttempts().isEmpty()
+              ? "has amendments that the commit log lacks"
+              : ledger.isProven()
+                  ? "has lost acknowledged amendments"
+                  : "has no record of acknowledged amendments");
     }
-    return true;
   }
 
-  private String describeDivergence(Ledger ledger) {
-    return "its database %s; run `docfed source reconcile %s`"
-        .formatted(
-            ledger.getLostAttempts().isEmpty()
-                ? "has amendments that the commit log lacks"
-                : ledger.isProven()
-                    ? "has lost acknowledged amendments whose rows differ by now"
-                    : "has no record of acknowledged amendments",
-            environment.source());
+  private DivergenceException createDivergence(String problem) {
+    return new DivergenceException(
+        "its database %s; run `docfed source reconcile %s`"
+            .formatted(problem, environment.source()));
   }
 
   /**
-   * The stream may have reached another server than {@link #restoreAmendments}, or a later state.
+   * Creates the ledger if it is absent. Follows {@link #checkAgreement} and the opening of a
+   * stream, which checks the server and the mapped tables.
    */
-  public void verifyLedger(ChangeStream stream) {
-    if (!compareEntries(stream.readLedger()).agreesWithLog()) {
-      throw new ContinuityException("its database and the commit log have other amendments");
-    }
+  public void initializeLedger() {
+    tryUseLedger(
+        () -> {
+          compactLedger();
+          if (environment.source().hasPreparedWrites()) {
+            getRecords().writeKnownSources();
+          }
+        });
   }
 
-  /** Returns false if the ledger was replaced, so that only a new session can tell what is lost. */
-  boolean compactLedger() {
+  /** Leaves a missing or foreign ledger that differs from the log to {@link LedgerWatch}. */
+  void compactLedger() {
     Ledger ledger = compareEntries(writer.get().readLedger());
-    if (!ledger.agreesWithLog() && (!ledger.isProven() || isReplaced(ledger))) {
-      return false;
-    }
     Ledger.Update compaction = ledger.findCompaction();
-    if (compaction != null) {
+    if (compaction != null && (ledger.isProven() || ledger.agreesWithLog())) {
       tryUpdate(compaction);
     }
-    return true;
-  }
-
-  /**
-   * An attempt that is still prepared looks lost too. One that has committed in the log, and is not
-   * prepared afterwards, must be in a later reading.
-   */
-  private boolean isReplaced(Ledger earlier) {
-    Set<String> finishedIds =
-        new HashSet<>(Lists.transform(earlier.getLostAttempts(), CommittedAttempt::attemptId));
-    names.listPreparedIds().forEach(finishedIds::remove);
-    Ledger later = compareEntries(writer.get().readLedger());
-    return !later.describeNewerAttempts().isEmpty()
-        || later.getLostAttempts().stream()
-            .anyMatch(attempt -> finishedIds.contains(attempt.attemptId()));
   }
 
   /** Applies an operator's decision, and describes what remains. */
   Reconcile.Report applyDecision(Reconcile decision) {
+    writer.get().reset();
+    // The database may be a replica, or a restore in progress.
+    var _ = environment.database().checkPrerequisites(false);
     List<String> refusals = List.of();
     Ledger ledger = readCompactedLedger();
     Predicate<CommittedAttempt> isSelected =
@@ -206,10 +189,10 @@ public final class Reconciler {
               Lists.transform(selected, CommittedAttempt::firstNumber));
         }
       } else if (decision.action() == Reconcile.Action.REAPPLY) {
-        refusals = writeAttempts(ledger, isSelected, WriteMode.OVERWRITE);
+        refusals = writeAttempts(ledger, isSelected);
         hasChanged = refusals.size() < ledger.getLostAttempts().size();
       } else {
-        refusals = writeAttempts(ledger, _ -> true, WriteMode.DRY_RUN);
+        refusals = writeAttempts(ledger, _ -> false);
         hasChanged = false;
       }
     }
@@ -250,8 +233,7 @@ public final class Reconciler {
    * Writes the selected lost attempts in commit order, each in one transaction with its entry.
    * Returns a description of each lost attempt that remains.
    */
-  private List<String> writeAttempts(
-      Ledger ledger, Predicate<CommittedAttempt> isSelected, WriteMode mode) {
+  private List<String> writeAttempts(Ledger ledger, Predicate<CommittedAttempt> isSelected) {
     List<String> remaining = new ArrayList<>();
     Set<DocumentId> blockedIds = new HashSet<>();
     for (CommittedAttempt attempt : ledger.getLostAttempts()) {
@@ -260,8 +242,7 @@ public final class Reconciler {
       String refusal =
           blockedIds.contains(id)
               ? "it follows an undecided amendment of its document"
-              : tryWriteAttempt(
-                  ledger, attempt, amendments, isSelected.test(attempt) ? mode : WriteMode.DRY_RUN);
+              : tryWriteAttempt(ledger, attempt, amendments, !isSelected.test(attempt));
       if (refusal != null) {
         blockedIds.add(id);
         remaining.add(describeAmendments(amendments) + ": " + refusal);
@@ -272,35 +253,55 @@ public final class Reconciler {
 
   /** Returns why the attempt remains lost, or null if it is settled or the ledger has changed. */
   private @Nullable String tryWriteAttempt(
-      Ledger ledger, CommittedAttempt attempt, List<Commit.Amendment> amendments, WriteMode mode) {
+      Ledger ledger,
+      CommittedAttempt attempt,
+      List<Commit.Amendment> amendments,
+      boolean isDryRun) {
     if (!environment.source().hasPreparedWrites()) {
       return "the source lacks amendments: true";
     }
+    String refusal = null;
+    for (LostChange.WriteOrder order : LostChange.WriteOrder.values()) {
+      try {
+        writeAttempt(ledger, attempt, amendments, order, isDryRun);
+        return isDryRun ? "the fields that it changed have their earlier values" : null;
+      } catch (DocfedException e) {
+        if (!REFUSAL_CODES.contains(e.getCode())) {
+          throw e;
+        }
+        if (e.getCode() != ErrorCode.INVALID_REQUEST) {
+          return e.getMessage();
+        }
+        refusal = refusal == null ? e.getMessage() : refusal;
+      }
+    }
+    return refusal;
+  }
+
+  private void writeAttempt(
+      Ledger ledger,
+      CommittedAttempt attempt,
+      List<Commit.Amendment> amendments,
+      LostChange.WriteOrder order,
+      boolean isDryRun) {
     DocumentId id = amendments.getFirst().documentId();
+    Set<Field> generatedFields = writer.get().listGeneratedFields();
     try (OwnerWriter.Transaction transaction = writer.get().beginTransaction(id)) {
       LockedDocument document = new LockedDocument(environment, id, transaction);
       for (Commit.Amendment amendment : amendments) {
-        new LostChange(environment, amendment).writeRows(document, mode == WriteMode.OVERWRITE);
-      }
-      if (mode == WriteMode.DRY_RUN) {
-        return "the database's rows are as they were before it";
+        new LostChange(environment, amendment, generatedFields)
+            .writeRows(document, order, isDryRun);
       }
       Ledger.Update update = ledger.addAttempts(List.of(attempt));
       List<LedgerEntry> added = new ArrayList<>(update.added());
       added.addAll(getRecords().createEntries(amendments));
-      if (transaction.tryUpdateLedger(update.removed(), added)) {
+      if (!isDryRun && transaction.tryUpdateLedger(update.removed(), added)) {
         transaction.commit();
         LOG.warn(
-            "The database of source {} had lost {}, which has been written again",
+            "The database of source {} had lost {}, which an operator has written again",
             environment.source(),
             describeAmendments(amendments));
       }
-      return null;
-    } catch (DocfedException e) {
-      if (!REFUSAL_CODES.contains(e.getCode())) {
-        throw e;
-      }
-      return e.getMessage();
     }
   }
 

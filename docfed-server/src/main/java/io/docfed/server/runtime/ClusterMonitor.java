@@ -115,6 +115,8 @@ public final class ClusterMonitor implements Supplier<ClusterMonitor.State> {
     for (Source source : federation.listLiveSources()) {
       registerLiveGauge(
           metrics, "streaming", source, status -> status.state().equals("streaming") ? 1 : 0);
+      registerLiveGauge(
+          metrics, "diverged", source, status -> status.state().equals("diverged") ? 1 : 0);
       registerLiveGauge(metrics, "lag.milliseconds", source, LiveSourceStatus::lagMs);
       registerLiveGauge(metrics, "retained.wal.bytes", source, LiveSourceStatus::retainedWalBytes);
       registerLiveGauge(metrics, "invalid.rows", source, LiveSourceStatus::invalidRowCount);

@@ -42,11 +42,17 @@ public interface ChangeStream extends TableReader {
   }
 
   /**
-   * Like {@link OwnerWriter#readLedger()}, on the server of this stream's reads. Called only for a
-   * source that has had {@code amendments: true}.
+   * Like {@link OwnerWriter#readLedger()}, on the server of this stream's reads. After {@link
+   * #verifyContinuity} it sees every delivered amendment. Called only for a source that has had
+   * {@code amendments: true}.
    */
   default List<LedgerEntry> readLedger() {
     return List.of();
+  }
+
+  /** Returns those entries of {@link #readLedger} that have one of the names. */
+  default List<LedgerEntry> readLedgerEntries(List<String> names) {
+    return readLedger().stream().filter(entry -> names.contains(entry.name())).toList();
   }
 
   /**

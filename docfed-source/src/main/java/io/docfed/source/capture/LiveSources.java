@@ -3,6 +3,7 @@ package io.docfed.source.capture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
@@ -10,15 +11,20 @@ import io.docfed.model.schema.Field;
 import io.docfed.source.mapping.DateFormat;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What every {@link CaptureProvider} derives from a live source's definition. */
 public final class LiveSources {
+  private static final int USE_SAMPLE_COUNT = 4;
+  private static final Duration USE_SAMPLE_INTERVAL = Duration.ofMillis(500);
+
   private LiveSources() {}
 
   /** Returns a read-only source whose store is the owner's database instead of the mirror. */
@@ -85,6 +91,26 @@ public final class LiveSources {
           ErrorCode.SOURCE_ERROR,
           "source %s: amendments are still prepared in its database. Start the source's nodes, which end them, or else end each with %s: %s"
               .formatted(source, statementNames, String.join(", ", quotedNames)));
+    }
+  }
+
+  /**
+   * Refuses to release a database while a node may need its ledger.
+   *
+   * @param isMarked tests for {@link OwnerWriter#markInUse}, which a node that has just reconnected
+   *     repeats within a second
+   */
+  public static void checkNotInUse(Source source, BooleanSupplier isMarked) {
+    for (int sample = 0; sample < USE_SAMPLE_COUNT; sample++) {
+      if (sample > 0) {
+        Uninterruptibles.sleepUninterruptibly(USE_SAMPLE_INTERVAL);
+      }
+      if (isMarked.getAsBoolean()) {
+        throw new DocfedException(
+            ErrorCode.SOURCE_ERROR,
+            "source %s: a running node of this or another cluster uses its ledger; stop the source's nodes first"
+                .formatted(source));
+      }
     }
   }
 

@@ -7,10 +7,12 @@ import io.docfed.model.change.RowSelection;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 
 /**
@@ -63,6 +65,15 @@ public interface OwnerWriter extends AutoCloseable {
   boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added);
 
   List<WriteRule> listWriteRules();
+
+  /** Returns the fields of generated columns, which no write can set. */
+  Set<Field> listGeneratedFields();
+
+  /**
+   * Makes {@link OwnerDatabase#releaseResources} refuse, until this writer's connections close.
+   * Called every second.
+   */
+  void markInUse();
 
   /** Discards the idle connections and all knowledge of the tables, as after a failover or DDL. */
   void reset();

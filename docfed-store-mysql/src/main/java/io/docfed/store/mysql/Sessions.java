@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.docfed.model.Deadline;
 import io.docfed.store.mysql.protocol.Endpoint;
 import io.docfed.store.mysql.protocol.MysqlConnection;
+import io.docfed.store.mysql.protocol.ServerException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,8 +25,8 @@ public final class Sessions {
   private Sessions() {}
 
   /**
-   * Connects to the endpoint's only host, or to the first of several that is writable, and runs the
-   * settings.
+   * Connects to the endpoint's only host, or to the first of several that is a primary, and runs
+   * the settings.
    */
   public static MysqlConnection openPrimary(Endpoint endpoint, String settings, Deadline lifetime)
       throws IOException {
@@ -47,8 +48,8 @@ public final class Sessions {
       Endpoint endpoint, HostAndPort host, String settings, Deadline lifetime) throws IOException {
     MysqlConnection connection = MysqlConnection.open(endpoint, host, SOCKET_TIMEOUT, lifetime);
     try {
-      if (endpoint.hosts().size() > 1 && isReadOnly(connection)) {
-        throw new IOException("it is read-only");
+      if (endpoint.hosts().size() > 1 && isKnownReplica(connection)) {
+        throw new IOException("it is a replica or read-only");
       }
       connection.execute(
           "SET sql_safe_updates = 0, sql_big_selects = 1, sql_auto_is_null = 0, %s = 0; %s"
@@ -61,7 +62,28 @@ public final class Sessions {
     }
   }
 
-  public static boolean isReadOnly(MysqlConnection connection) throws IOException {
-    return !connection.queryText("SELECT @@global.read_only").matches("0|OFF");
+  /** The prerequisites report the missing grant, and keep capture from such a server. */
+  private static boolean isKnownReplica(MysqlConnection connection) throws IOException {
+    try {
+      return isReplica(connection);
+    } catch (ServerException e) {
+      if (e.isDenial()) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** A replica's log can be complete and still old, and a deposed primary is made read-only. */
+  public static boolean isReplica(MysqlConnection connection) throws IOException {
+    return !connection.queryText("SELECT @@global.read_only").matches("0|OFF")
+        || (connection.isMariaDb()
+            ? connection.queryRows("SHOW GLOBAL STATUS LIKE 'Slaves_running'").getFirst().getLong(1)
+                > 0
+            : connection.queryRows("SHOW REPLICA STATUS").stream()
+                .anyMatch(
+                    row ->
+                        !(row.getText("Replica_IO_Running") + row.getText("Replica_SQL_Running"))
+                            .equals("NoNo")));
   }
 }

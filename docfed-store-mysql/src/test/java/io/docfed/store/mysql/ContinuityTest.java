@@ -101,6 +101,10 @@ class ContinuityTest {
                     : "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d")
                 .formatted(successor.getPort())
             + "; START REPLICA SQL_THREAD");
+    successor.execute(source.databaseName, "UPDATE orders SET amount = 77 WHERE id = 1");
+    source.load();
+    assertThat(source.readMirror()).contains("1|77");
+    source.configure("", "user: root, url: '%s'".formatted(server.getUrl(source.databaseName)));
     assertThatThrownBy(source::load).hasMessageContaining("is a replica");
     source.execute("STOP REPLICA; RESET REPLICA ALL");
     source.load();

@@ -61,7 +61,7 @@ class LiveDivergenceTest {
   private ApiClient client;
 
   @Test
-  void reappliesLostAmendmentsAndLetsTheOperatorDecideTheRest() throws Exception {
+  void letsTheOperatorDecideAboutLostAmendments() throws Exception {
     try (OrderDatabases databases = OrderDatabases.start();
         PortRange ports = PortRange.reserve()) {
       server = databases.getServer();
@@ -104,6 +104,7 @@ class LiveDivergenceTest {
     amend(2, "{'set': {'remark': 'second'}, 'upsert': {'tags': [{'tag': 'a', 'weight': 3}]}}");
     amend(3, "{'drop': true}");
     amend(6, "{'create': {'order_id': 6, 'total': 1, 'status': 'new', 'remark': 'created'}}");
+    List<String> amendedRows = waitForCurrentRows();
     server.crash();
     standby.start();
     standby.execute("postgres", "SELECT pg_promote()");
@@ -112,6 +113,9 @@ class LiveDivergenceTest {
         "UPDATE orders SET total = 5 WHERE order_id = 1; UPDATE orders SET status = 'paid' WHERE order_id = 2");
     replaceServer(standby);
 
+    waitUntilDiverged();
+    assertThat(formatRows(client.sendQuery(ALL_ORDERS))).isEqualTo(amendedRows);
+    runReconcile("--reapply").requireSuccess();
     assertThat(waitForCurrentRows())
         .containsExactly(
             "1 5 new replicated",
@@ -175,6 +179,8 @@ class LiveDivergenceTest {
     assertThat(listing.exitCode()).isEqualTo(1);
     assertThat(listing.standardOutput())
         .containsSubsequence(
+            "document 1",
+            "earlier values",
             "\"four\"",
             "differs",
             "\"five\"",
@@ -182,8 +188,7 @@ class LiveDivergenceTest {
             "follows",
             "attachments",
             "\"untagged\"",
-            "--reapply")
-        .doesNotContain("document 1");
+            "--reapply");
     assertThat(runReconcile("--discard", "--only", "1").standardError())
         .contains("version 1 is not among");
     assertThat(

@@ -161,6 +161,23 @@ class LiveMysqlTest {
       owner.server().stop("KILL");
       owner.server().start("--loose-innodb-native-foreign-keys=ON");
     }
+    // The servers do not flush each commit, so they may have lost amendments.
+    Map<Integer, Long> revisions = Map.copyOf(acknowledgedRevisions);
+    Polling.waitUntil(
+        "each source has committed another amendment",
+        () -> {
+          for (JsonNode status : LiveCluster.listStatuses(client)) {
+            if (status.path("state").asText().equals("diverged")) {
+              var _ =
+                  cluster.runCommand(
+                      "source", "reconcile", status.path("source").asText(), "--reapply");
+            }
+          }
+          return clients.stream().anyMatch(Future::isDone)
+              || revisions.entrySet().stream()
+                  .allMatch(
+                      entry -> acknowledgedRevisions.get(entry.getKey()) > entry.getValue() + 1);
+        });
     waitUntilProgress(client);
   }
 

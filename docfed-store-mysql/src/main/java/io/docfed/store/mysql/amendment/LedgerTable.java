@@ -55,13 +55,26 @@ public record LedgerTable(TableName name) {
 
   public List<LedgerEntry> readEntries(MysqlConnection connection, LedgerEntry.Range range)
       throws IOException {
-    String query =
-        "SELECT name, detail FROM %s WHERE name > %s AND name < %s ORDER BY name LIMIT %d"
+    return selectEntries(
+        connection,
+        "name > %s AND name < %s ORDER BY name LIMIT %d"
             .formatted(
-                name,
-                quoteText(range.afterName()),
-                quoteText(range.beforeName()),
-                range.maxCount());
+                quoteText(range.afterName()), quoteText(range.beforeName()), range.maxCount()));
+  }
+
+  /** Takes at least one name. */
+  public List<LedgerEntry> readEntries(MysqlConnection connection, List<String> names)
+      throws IOException {
+    return selectEntries(
+        connection,
+        names.stream()
+            .map(LedgerTable::quoteText)
+            .collect(Collectors.joining(", ", "name IN (", ")")));
+  }
+
+  private List<LedgerEntry> selectEntries(MysqlConnection connection, String condition)
+      throws IOException {
+    String query = "SELECT name, detail FROM %s WHERE %s".formatted(name, condition);
     return exists(connection)
         ? connection.queryRows(query).stream()
             .map(row -> new LedgerEntry(row.getText(0), row.getText(1)))

@@ -1,5 +1,6 @@
 package io.docfed.store.mysql.amendment;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
@@ -15,10 +16,13 @@ import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.MysqlDatabase;
+import io.docfed.store.mysql.Sessions;
 import io.docfed.store.mysql.binlog.XaId;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.ServerException;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +48,12 @@ public final class MysqlOwnerWriter implements OwnerWriter {
           + "; SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED; "
           + IDLE_SETTINGS;
 
+  /**
+   * MariaDB offers the prepared transaction of a session that ends to other sessions before InnoDB
+   * has detached it. A commit in between succeeds without any effect, and the rows stay locked.
+   */
+  private static final Duration DETACH_DELAY = Duration.ofSeconds(1);
+
   private static final int FORMAT_ID = 1;
   private static final int UNKNOWN_XA_ID_ERROR = 1397;
 
@@ -66,6 +76,9 @@ public final class MysqlOwnerWriter implements OwnerWriter {
 
   /** MariaDB lets only the session of a prepared transaction finish it, as long as that lasts. */
   private final Map<String, MysqlConnection> preparedConnections = new ConcurrentHashMap<>();
+
+  /** The prepared transactions whose sessions ended at least {@link #DETACH_DELAY} ago. */
+  private final Set<XaId> detachedIds = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable List<WrittenTable> tables;
   private volatile boolean expectsEffects;
@@ -169,7 +182,7 @@ public final class MysqlOwnerWriter implements OwnerWriter {
       } catch (ServerException _) {
         // It has ended already, by a prepare or a deadlock.
       }
-      connection.execute("XA ROLLBACK %s; %s".formatted(xaId, IDLE_SETTINGS));
+      connection.execute(formatFinish(xaId, false) + "; " + formatCleanup(xaId));
       endTransaction(connection);
     } catch (IOException _) {
       connection.abort();
@@ -181,34 +194,45 @@ public final class MysqlOwnerWriter implements OwnerWriter {
   public List<String> listPreparedNames() {
     Set<String> earlierNames = Set.copyOf(preparedConnections.keySet());
     Set<XaId> ids = call(XaId::listPrepared);
+    detachedIds.retainAll(ids);
     for (String name : earlierNames) {
       // Another node or an operator has finished it.
       if (!ids.contains(getXaId(name))) {
         Optional.ofNullable(preparedConnections.remove(name)).ifPresent(MysqlConnection::abort);
       }
     }
-    return ids.stream()
-        .filter(id -> id.equals(getXaId(id.globalId())))
-        .map(XaId::globalId)
-        .toList();
+    return ids.stream().filter(this::isOwnId).map(XaId::globalId).toList();
+  }
+
+  private boolean isOwnId(XaId id) {
+    return id.equals(getXaId(id.globalId()));
+  }
+
+  private static String formatFinish(XaId xaId, boolean commits) {
+    return (commits ? "XA COMMIT " : "XA ROLLBACK ") + xaId;
+  }
+
+  private static String formatCleanup(XaId xaId) {
+    return SessionLock.forTransaction(xaId).formatRelease() + "; " + IDLE_SETTINGS;
   }
 
   @Override
   public void finishPrepared(String name, boolean commits) {
     XaId xaId = getXaId(name);
-    String statement = (commits ? "XA COMMIT " : "XA ROLLBACK ") + xaId;
+    String statement = formatFinish(xaId, commits);
     MysqlConnection own = preparedConnections.remove(name);
     if (own != null) {
       try {
-        own.execute(statement + "; " + IDLE_SETTINGS);
+        own.execute(statement + "; " + formatCleanup(xaId));
         pool.returnConnection(own);
         return;
       } catch (IOException _) {
         own.abort();
       }
     }
+    awaitDetachment(xaId);
     boolean isHeld =
-        call(
+        callOnPrimary(
             connection -> {
               try {
                 connection.execute(statement);
@@ -221,9 +245,47 @@ public final class MysqlOwnerWriter implements OwnerWriter {
               }
             });
     if (isHeld) {
-      throw database.createUnreachable(
-          "another session still holds the prepared transaction " + name);
+      throw createHeldError(xaId);
     }
+  }
+
+  private DocfedException createHeldError(XaId xaId) {
+    return database.createUnreachable(
+        "another session still holds the prepared transaction " + xaId.globalId());
+  }
+
+  /** One delay serves all transactions whose sessions have ended by now. */
+  private void awaitDetachment(XaId xaId) {
+    if (detachedIds.contains(xaId)) {
+      return;
+    }
+    Set<XaId> orphanedIds = call(connection -> listOrphanedIds(connection, xaId));
+    if (orphanedIds.contains(xaId)) {
+      Uninterruptibles.sleepUninterruptibly(DETACH_DELAY);
+      detachedIds.addAll(orphanedIds);
+    }
+  }
+
+  /** Returns none if xaId needs no delay, and throws if its session has not ended. */
+  private Set<XaId> listOrphanedIds(MysqlConnection connection, XaId xaId) throws IOException {
+    if (!connection.isMariaDb()) {
+      return Set.of();
+    }
+    SessionLock.forTransaction(xaId).awaitRelease(connection);
+    Set<XaId> orphanedIds = new HashSet<>();
+    for (XaId id : XaId.listPrepared(connection)) {
+      if (isOwnId(id) && !SessionLock.forTransaction(id).isHeld(connection)) {
+        orphanedIds.add(id);
+      } else if (id.equals(xaId)) {
+        throw createHeldError(xaId);
+      }
+    }
+    return orphanedIds;
+  }
+
+  @Override
+  public void markInUse() {
+    call(connection -> connection.execute(SessionLock.forSource(database).formatAcquire()));
   }
 
   @Override
@@ -233,7 +295,7 @@ public final class MysqlOwnerWriter implements OwnerWriter {
 
   @Override
   public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
-    return call(connection -> ledger.tryCommitUpdate(connection, removed, added));
+    return callOnPrimary(connection -> ledger.tryCommitUpdate(connection, removed, added));
   }
 
   /**
@@ -251,6 +313,20 @@ public final class MysqlOwnerWriter implements OwnerWriter {
         .toList();
   }
 
+  @Override
+  public Set<Field> listGeneratedFields() {
+    Set<Field> fields = new HashSet<>();
+    for (WrittenTable written : bindTables()) {
+      List<FieldMapping> mappings = RowMapper.listColumns(written.table().mapping());
+      for (int index = 1; index < mappings.size(); index++) {
+        if (written.table().columns().get(index).isGenerated()) {
+          fields.add(mappings.get(index).getField());
+        }
+      }
+    }
+    return fields;
+  }
+
   private static Stream<Field> listFields(FragmentMapping mapping) {
     return RowMapper.listColumns(mapping).stream().skip(1).map(FieldMapping::getField);
   }
@@ -266,12 +342,32 @@ public final class MysqlOwnerWriter implements OwnerWriter {
         });
   }
 
+  /** The server may have become a replica since the connection was opened. */
+  private <T> T callOnPrimary(ControlConnection.Work<T> work) {
+    return call(
+        connection -> {
+          checkPrimary(connection);
+          return work.run(connection);
+        });
+  }
+
+  /** A replica seems to have lost amendments, and a write there would stop its replication. */
+  private void checkPrimary(MysqlConnection connection) throws IOException {
+    if (Sessions.isReplica(connection)) {
+      reset();
+      throw database.createError("the server is a replica or read-only; connect to the primary");
+    }
+  }
+
   /** The work owns the connection, unless it fails. */
   private <T> T callAndKeep(ControlConnection.Work<T> work) {
+    Optional<MysqlConnection> idle = pool.pollConnection();
     MysqlConnection connection =
-        pool.pollConnection()
-            .orElseGet(() -> database.connect(SESSION_SETTINGS, Deadline.createUnlimited()));
+        idle.orElseGet(() -> database.connect(SESSION_SETTINGS, Deadline.createUnlimited()));
     try {
+      if (idle.isEmpty()) {
+        checkPrimary(connection);
+      }
       return work.run(connection);
     } catch (IOException e) {
       connection.abort();

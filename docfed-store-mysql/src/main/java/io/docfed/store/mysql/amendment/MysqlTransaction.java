@@ -265,7 +265,8 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
     }
     CompletableFuture<List<ChangeEvent>> logged = writer.getLoggedPrepares().expectPrepare(name);
     try {
-      call(session -> session.execute("XA END %1$s; XA PREPARE %1$s".formatted(xaId)));
+      String lock = SessionLock.forTransaction(xaId).formatAcquire();
+      call(session -> session.execute("%2$s; XA END %1$s; XA PREPARE %1$s".formatted(xaId, lock)));
       checkEffects(awaitChanges(logged));
     } finally {
       logged.cancel(false);

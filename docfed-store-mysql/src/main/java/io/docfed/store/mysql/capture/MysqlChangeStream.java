@@ -10,16 +10,21 @@ import io.docfed.source.capture.EventQueue;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.StreamEntry;
 import io.docfed.store.mysql.ControlConnection;
+import io.docfed.store.mysql.Sessions;
 import io.docfed.store.mysql.amendment.LedgerTable;
 import io.docfed.store.mysql.binlog.BinlogEvent;
 import io.docfed.store.mysql.binlog.BinlogOffset;
+import io.docfed.store.mysql.binlog.XaId;
 import io.docfed.store.mysql.catalog.Table;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.ServerException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,9 +172,26 @@ final class MysqlChangeStream implements ChangeStream {
 
   @Override
   public List<LedgerEntry> readLedger() {
-    LedgerTable ledger = LedgerTable.forDatabase(control.getDatabase());
+    LedgerTable ledger = awaitLedger();
     return control.call(
         connection -> ledger.readEntries(connection, LedgerEntry.Range.WITHOUT_RECORDS));
+  }
+
+  @Override
+  public List<LedgerEntry> readLedgerEntries(List<String> names) {
+    LedgerTable ledger = awaitLedger();
+    return control.call(connection -> ledger.readEntries(connection, names));
+  }
+
+  /** The server logs the commit of an XA transaction before reads see it. */
+  private LedgerTable awaitLedger() {
+    String qualifier = control.getDatabase().getObjectName();
+    Set<XaId> amendmentIds =
+        decoder.getUnconfirmedIds().stream()
+            .filter(id -> id.branchQualifier().equals(qualifier))
+            .collect(Collectors.toCollection(HashSet::new));
+    control.call(connection -> CommitProgress.awaitXaCommits(connection, amendmentIds));
+    return LedgerTable.forDatabase(control.getDatabase());
   }
 
   /** After a failover, the deposed primary may still serve the open connections. */
@@ -182,7 +204,7 @@ final class MysqlChangeStream implements ChangeStream {
           .createUnreachable("it sends no events, although its binary log has more");
     }
     openCheckedConnection().close();
-    if (control.call(ServerSettings::isReplica)) {
+    if (control.call(Sessions::isReplica)) {
       throw control.getDatabase().createUnreachable("it has become a replica or read-only");
     }
     control.call(

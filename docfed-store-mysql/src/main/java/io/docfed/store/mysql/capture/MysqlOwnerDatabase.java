@@ -15,6 +15,7 @@ import io.docfed.store.mysql.MysqlDatabase;
 import io.docfed.store.mysql.amendment.LedgerTable;
 import io.docfed.store.mysql.amendment.LoggedPrepares;
 import io.docfed.store.mysql.amendment.MysqlOwnerWriter;
+import io.docfed.store.mysql.amendment.SessionLock;
 import io.docfed.store.mysql.amendment.WrittenTable;
 import io.docfed.store.mysql.binlog.BinlogOffset;
 import io.docfed.store.mysql.binlog.XaId;
@@ -209,6 +210,8 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
           writer.listPreparedNames().stream()
               .map(name -> writer.getXaId(name).toString())
               .toList());
+      LiveSources.checkNotInUse(
+          database.source(), () -> control.call(SessionLock.forSource(database)::isHeld));
       return control.call(LedgerTable.forDatabase(database)::drop).stream().toList();
     }
   }

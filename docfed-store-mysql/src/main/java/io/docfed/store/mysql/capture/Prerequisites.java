@@ -7,6 +7,7 @@ import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.HeaderJoin;
 import io.docfed.store.mysql.MappedTable;
 import io.docfed.store.mysql.MysqlDatabase;
+import io.docfed.store.mysql.Sessions;
 import io.docfed.store.mysql.amendment.AffectedDataFinder;
 import io.docfed.store.mysql.amendment.LedgerTable;
 import io.docfed.store.mysql.binlog.XaId;
@@ -91,7 +92,7 @@ final class Prerequisites {
             "the binary log omits the statements of some databases: remove binlog_do_db and binlog_ignore_db from the server's option file, and restart it");
       }
     }
-    if (ServerSettings.isReplica(session)) {
+    if (Sessions.isReplica(session)) {
       problems.add("the server is a replica or read-only; connect to the primary");
     }
     return true;

@@ -1,6 +1,5 @@
 package io.docfed.store.mysql.capture;
 
-import io.docfed.store.mysql.Sessions;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -99,18 +98,5 @@ final class ServerSettings {
       }
     }
     return problems;
-  }
-
-  /** A replica's log can be complete and still old, and a deposed primary is made read-only. */
-  static boolean isReplica(MysqlConnection connection) throws IOException {
-    return Sessions.isReadOnly(connection)
-        || (connection.isMariaDb()
-            ? connection.queryRows("SHOW GLOBAL STATUS LIKE 'Slaves_running'").getFirst().getLong(1)
-                > 0
-            : connection.queryRows("SHOW REPLICA STATUS").stream()
-                .anyMatch(
-                    row ->
-                        !(row.getText("Replica_IO_Running") + row.getText("Replica_SQL_Running"))
-                            .equals("NoNo")));
   }
 }

@@ -1,7 +1,11 @@
 package io.docfed.store.postgresql.capture;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import io.docfed.source.capture.LedgerEntry;
+import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -42,23 +46,69 @@ record LedgerTable(String name) {
 
   List<LedgerEntry> readEntries(Connection connection, LedgerEntry.Range range)
       throws SQLException {
+    return selectEntries(
+        connection,
+        Sql.of(
+            "name > {} AND name < {} ORDER BY name LIMIT {}",
+            Sql.bind(range.afterName(), "text"),
+            Sql.bind(range.beforeName(), "text"),
+            range.maxCount()));
+  }
+
+  List<LedgerEntry> readEntries(Connection connection, List<String> names) throws SQLException {
+    return selectEntries(connection, Sql.of("name = ANY({})", Sql.bindArray(names, "text")));
+  }
+
+  private List<LedgerEntry> selectEntries(Connection connection, Sql condition)
+      throws SQLException {
     return exists(connection)
-        ? Sql.of(
-                "SELECT name, detail FROM {} WHERE name > {} AND name < {} ORDER BY name LIMIT {}",
-                name,
-                Sql.bind(range.afterName(), "text"),
-                Sql.bind(range.beforeName(), "text"),
-                range.maxCount())
+        ? Sql.of("SELECT name, detail FROM {} WHERE {}", name, condition)
             .queryRows(connection, row -> new LedgerEntry(row.getString(1), row.getString(2)))
         : List.of();
   }
 
-  /** Creates the table if it is absent, and runs {@link #tryUpdate} in a transaction of its own. */
-  boolean tryCommitUpdate(Connection connection, List<LedgerEntry> removed, List<LedgerEntry> added)
-      throws SQLException {
+  /**
+   * Also shares the table, if the role owns it, with the owners of the database and of the mapped
+   * tables. Their dumps and restores would fail otherwise.
+   */
+  void createIfAbsent(Connection connection, List<MappedTable> tables) throws SQLException {
     if (!exists(connection)) {
       Sql.of("{}", formatCreate()).execute(connection);
     }
+    for (String grant :
+        Sql.of(
+                """
+                SELECT format('GRANT SELECT, INSERT, DELETE, TRUNCATE ON %s TO %s', ledger::regclass, grantee::regrole)
+                FROM (SELECT oid AS ledger FROM {} AND pg_has_role(relowner, 'USAGE')) l,
+                  (SELECT relowner FROM pg_class WHERE oid = ANY({}::oid[])
+                    UNION SELECT datdba FROM pg_database WHERE datname = current_database()) owners(grantee)
+                WHERE NOT has_table_privilege(grantee, ledger, 'SELECT')""",
+                selectTable(),
+                Sql.bindArray(Lists.transform(tables, MappedTable::getSqlName), "regclass"))
+            .queryStrings(connection)) {
+      Sql.of("{}", grant).execute(connection);
+    }
+  }
+
+  /** Takes a shared advisory lock until the session ends. */
+  boolean markInUse(Connection connection) throws SQLException {
+    return Sql.of("SELECT WHERE pg_try_advisory_lock_shared({})", bindLockKey())
+        .queryExists(connection);
+  }
+
+  /** The connection is in autocommit mode. */
+  boolean isInUse(Connection connection) throws SQLException {
+    return Sql.of("SELECT WHERE NOT pg_try_advisory_xact_lock({})", bindLockKey())
+        .queryExists(connection);
+  }
+
+  private Sql bindLockKey() {
+    return Sql.bindLong(Hashing.farmHashFingerprint64().hashString(name, UTF_8).asLong());
+  }
+
+  /** Runs {@link #tryUpdate} in a transaction of its own. */
+  boolean tryCommitUpdate(Connection connection, List<LedgerEntry> removed, List<LedgerEntry> added)
+      throws SQLException {
     Sql.of("BEGIN").execute(connection);
     boolean isUpdated = tryUpdate(connection, removed, added);
     Sql.of(isUpdated ? "COMMIT" : "ROLLBACK").execute(connection);

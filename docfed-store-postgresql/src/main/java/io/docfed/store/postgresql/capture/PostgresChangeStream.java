@@ -231,6 +231,11 @@ final class PostgresChangeStream implements ChangeStream {
         connection -> ledger.readEntries(connection, LedgerEntry.Range.WITHOUT_RECORDS));
   }
 
+  @Override
+  public List<LedgerEntry> readLedgerEntries(List<String> names) {
+    return control.call(connection -> ledger.readEntries(connection, names));
+  }
+
   /** After a failover, the deposed primary may still serve the open connections. */
   @Override
   public long checkRetainedBytes() {

@@ -156,11 +156,13 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
   public List<String> releaseResources() {
     checkNothingPrepared();
     try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
+      LedgerTable ledger = LedgerTable.forPublication(publication);
+      LiveSources.checkNotInUse(database.getSource(), () -> control.call(ledger::isInUse));
       return control.call(
           connection -> {
             List<String> steps = new ArrayList<>(slots.dropAllSlots(connection, database));
             publication.drop(connection).ifPresent(steps::add);
-            LedgerTable.forPublication(publication).drop(connection).ifPresent(steps::add);
+            ledger.drop(connection).ifPresent(steps::add);
             return steps;
           });
     }

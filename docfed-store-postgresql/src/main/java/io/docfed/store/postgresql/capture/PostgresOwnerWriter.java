@@ -9,11 +9,13 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.Field;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.source.capture.WriterPool;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.OwnerSequences;
+import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
@@ -22,6 +24,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The connections and the prepared transactions of one source's amendments. */
@@ -161,12 +164,30 @@ final class PostgresOwnerWriter implements OwnerWriter {
 
   @Override
   public boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added) {
-    return call(connection -> ledger.tryCommitUpdate(connection, removed, added));
+    return call(
+        connection -> {
+          ledger.createIfAbsent(connection, bindTables(connection).tables());
+          return ledger.tryCommitUpdate(connection, removed, added);
+        });
   }
 
   @Override
   public List<WriteRule> listWriteRules() {
     return call(connection -> database.listWriteRules(connection, bindTables(connection).tables()));
+  }
+
+  @Override
+  public Set<Field> listGeneratedFields() {
+    return call(this::bindTables).tables().stream()
+        .flatMap(table -> table.listColumns().stream().skip(1))
+        .filter(MappedColumn::isGenerated)
+        .map(column -> column.getMapping().getField())
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public void markInUse() {
+    call(ledger::markInUse);
   }
 
   /** Needs no permit, because the open transactions may be waiting for the work. */
