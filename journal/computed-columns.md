@@ -51,3 +51,21 @@ An item's trigger that adds to the header's total would count twice, because the
 The fields must be nullable. A request is checked for required fields before it is routed, and another partition may not compute them. The cost is that `top_k` cannot order by one.
 
 The cost of the further round trip was not measured. Sources without the list pay nothing.
+
+## Values that depend on other documents
+
+A computed value must be the one that serial execution in commit order gives. A counter or `max(n) + 1` broke that.
+
+| option | verdict |
+|---|---|
+| Compute twice, and compare | Fails for every `now()` |
+| Compute on top of the intents | Those may abort, or commit in another order |
+| Let the log reject a commit after any other of the shard | Exact, but a new decision of the log, and the losers starve |
+| Take turns from the computation on | A preview computes too, and would hold the turn without ever preparing |
+| Admit a prepare only without another intent, and without a commit since its snapshot | Chosen. It changes no call: a mediator of any release computes again after `SNAPSHOT_EXPIRED` |
+
+Two such amendments need majorities, so one replica sees both. `ComputationQueue` orders the waiting ones by their first snapshot and their id, on which replicas agree, and the first keeps its priority for a second while it is computed again.
+
+`ComputationInputs` decides from the source of the reachable functions whether this is needed. It overestimates: an item's trigger that updates its own header names a table too.
+
+Costs: such a shard commits one amendment for each round of read, computation, prepare, commit and apply, and computes each twice under contention. An abandoned intent, or two amendments that each hold one of two replicas or sources, delay it until a fence, 3 to 5 seconds later. The rate was not measured.

@@ -1,5 +1,13 @@
-# A move into a live source doubles a total that is not listed as computed
+# A move into a live source doubled a total that is not listed as computed
 
-This bug is open. A move inserts the header with its old total and then the items, whose trigger adds each price again. Where `computed_fields` lists the total, PostgreSQL now recomputes it from its default. A live source does not require that list, because it reads back what triggers write, so an unlisted total is still inserted and doubled. The preview shows the new value, and `config check` does not warn.
+**Found by** a model tester of live sources.
 
-The fix is to refuse or recompute every header field that an item's trigger changes during a move. It has not been tried. The script `live-move-doubles-unlisted-total` shows the bug.
+**How it showed.** A move inserts the header with its total and then the items, whose trigger added each price again: 30 became 60, also in the owner's table.
+
+**Cause.** Only the fields of `computed_fields` were reset for a move, and a live source needs no such list.
+
+**Fix.** `DerivedValues` finds the other fields that the items' triggers change, and tries the write with those at zero. If the items then add up to the requested value, it starts from zero. A trigger that replaces the value needs nothing. Any other move is refused, because the store cannot tell an opening balance from an item that the same amendment edits. Writing the value back afterwards was rejected for that reason.
+
+**Cost.** Up to two more rolled-back writes for a header that is inserted with items and triggers. A preview does not know that it is a move, so it shows the added total where the amendment is refused.
+
+**Test.** `LiveExactValueTest.aMoveCountsEachItemOnceOrIsRefused`, which failed before.

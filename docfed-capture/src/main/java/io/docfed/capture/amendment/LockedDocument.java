@@ -86,6 +86,10 @@ final class LockedDocument implements AutoCloseable {
     return listAffectedData(removal);
   }
 
+  synchronized void markExistingDocument() {
+    transaction.markExistingDocument();
+  }
+
   /** Returns the results of {@link #writeChange} for a preview, which verifies no mirror. */
   synchronized OwnerCall.StoredChanges writeChanges(List<DocumentChange> changes) {
     List<DocumentChange> stored = changes.stream().map(this::writeChange).toList();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.capture.CaptureEnvironment;
+import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -216,6 +217,10 @@ public final class OwnerAmendments implements AutoCloseable {
       session.watchEmptyDocument(attemptId, id);
     }
     try (LockedDocument document = open == null ? beginAttempt(attemptId, id) : open.document()) {
+      if (call.records().stream()
+          .noneMatch(amendment -> amendment.info().kind() == AmendmentInfo.Kind.CREATE)) {
+        document.markExistingDocument();
+      }
       List<DocumentChange> stored = call.changes().stream().map(document::writeChange).toList();
       document.prepare(
           names,

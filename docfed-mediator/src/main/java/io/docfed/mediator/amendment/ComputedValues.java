@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +122,11 @@ final class ComputedValues implements ChangeRouter.Sink {
             .map(Map.Entry::getKey)
             .toList();
     SourceCalls<DocumentChange> calls = new SourceCalls<>();
+    Set<Source> sourcesWithAddedPart = new HashSet<>();
     for (Source source : sources) {
+      if (header != null && tryAddHeaderPart(source, header)) {
+        sourcesWithAddedPart.add(source);
+      }
       calls.add(
           source,
           context
@@ -136,8 +141,10 @@ final class ComputedValues implements ChangeRouter.Sink {
     Row completed = header;
     for (Source source : sources) {
       List<RowChange> rows = results.next().rows();
-      rowsBySource.put(source, rows);
       Row part = rows.getFirst().after();
+      boolean isPartUnchanged =
+          sourcesWithAddedPart.contains(source) && Objects.equals(rows.getFirst().before(), part);
+      rowsBySource.put(source, isPartUnchanged ? rows.subList(1, rows.size()) : rows);
       if (completed != null
           && part != null
           && rows.getFirst().fragmentIndex() == Schema.HEADER_INDEX) {
@@ -148,6 +155,20 @@ final class ComputedValues implements ChangeRouter.Sink {
     }
     finishWithoutValues();
     return completed;
+  }
+
+  /** An item's trigger may update a part of the header that the request leaves as it is. */
+  private boolean tryAddHeaderPart(Source source, Row header) {
+    List<RowChange> rows = requireNonNull(rowsBySource.get(source));
+    if (rows.getFirst().fragmentIndex() == Schema.HEADER_INDEX
+        || source.listComputedFields(Schema.HEADER_INDEX).isEmpty()
+        || !(request.operation() instanceof AmendmentRequest.Update)) {
+      return false;
+    }
+    Row part =
+        header.project(source.getView(context.federation().getSchema().getHeader()).fields());
+    rows.addFirst(new RowChange(Schema.HEADER_INDEX, part, part));
+    return true;
   }
 
   /** The header's source takes part in every amendment, but often stores only the version. */

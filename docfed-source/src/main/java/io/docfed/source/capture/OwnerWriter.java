@@ -110,6 +110,9 @@ public interface OwnerWriter extends AutoCloseable {
      */
     void addMovedRows(DocumentChange removal);
 
+    /** Declares that the document is not new, so that a header which is inserted has moved here. */
+    default void markExistingDocument() {}
+
     /**
      * Deletes and then inserts entries. Returns false if no entry equals a removed one, or if the
      * name of an added one exists. The caller must then close the transaction.

@@ -6,13 +6,14 @@ import io.docfed.model.value.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A header that enters a database together with items, and already has computed values. If the
  * items' triggers add to such a value, as to a total, it would count each item twice.
  *
- * @param fields the computed fields with a value, except times, which no trigger accumulates
+ * @param fields the selected fields with a value, except times, which no trigger accumulates
  */
 public record MovedHeader(RowChange header, List<RowChange> items, List<Field> fields) {
   /**
@@ -21,6 +22,14 @@ public record MovedHeader(RowChange header, List<RowChange> items, List<Field> f
    * @param mapping that of the source's first view
    */
   public static @Nullable MovedHeader find(FragmentMapping mapping, List<RowChange> changes) {
+    return find(mapping, changes, FieldMapping::isComputed);
+  }
+
+  /**
+   * Like {@link #find(FragmentMapping, List)}, for the selected fields instead of computed ones.
+   */
+  public static @Nullable MovedHeader find(
+      FragmentMapping mapping, List<RowChange> changes, Predicate<FieldMapping> isSelected) {
     RowChange header =
         changes.stream()
             .filter(change -> change.fragmentIndex() == mapping.getFragment().index())
@@ -36,7 +45,7 @@ public record MovedHeader(RowChange header, List<RowChange> items, List<Field> f
     Row values = header.after();
     List<Field> fields =
         mapping.fields().stream()
-            .filter(FieldMapping::isComputed)
+            .filter(isSelected)
             .map(FieldMapping::getField)
             .filter(field -> values.get(field) != null && !field.type().isTimestamp())
             .toList();
@@ -53,14 +62,20 @@ public record MovedHeader(RowChange header, List<RowChange> items, List<Field> f
             .toList();
   }
 
-  /** Returns all changes, with the header first, in which derivedFields take their defaults. */
-  public List<RowChange> resetFields(List<Field> derivedFields) {
-    Row values = Objects.requireNonNull(header.after());
-    for (Field field : derivedFields) {
-      values = values.with(field, null);
-    }
+  public Row getValues() {
+    return Objects.requireNonNull(header.after());
+  }
+
+  /** Returns this with another initial value. A computed field without one takes its default. */
+  public MovedHeader withValue(Field field, @Nullable Object value) {
+    return new MovedHeader(
+        new RowChange(header.fragmentIndex(), null, getValues().with(field, value)), items, fields);
+  }
+
+  /** Returns all changes, with the header first. */
+  public List<RowChange> listChanges() {
     List<RowChange> changes = new ArrayList<>(items);
-    changes.addFirst(new RowChange(header.fragmentIndex(), null, values));
+    changes.addFirst(header);
     return changes;
   }
 }

@@ -5,7 +5,9 @@ import io.docfed.model.Deadline;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
+import io.docfed.model.id.DocumentId;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Tries changes before they commit, because a store must apply every committed one. The defaults
@@ -73,6 +75,21 @@ public interface ConstraintValidator {
   default DocumentChange computeValues(DocumentChange change) {
     return change;
   }
+
+  /**
+   * Returns whether a result of {@link #computeValues} may depend on the rows of other documents.
+   * It then holds only until the next commit, and the dependence is {@link
+   * ChangeDependence#ARBITRARY}.
+   */
+  default boolean computesFromOtherRows() {
+    return false;
+  }
+
+  /**
+   * Until the next call, names the written documents that are not new. A row that is inserted under
+   * such an id has moved here, so the database must not generate its next ids from it.
+   */
+  default void setExistingIds(Set<DocumentId> ids) {}
 
   /**
    * Until the next call, makes a write or a {@link #checkChanges} fail if its delete of one of

@@ -112,6 +112,9 @@ final class AffectedDataFinder {
   private final List<MappedTable> tables;
   private final Map<Map.Entry<String, Action>, Long> rowCounts = new LinkedHashMap<>();
 
+  /** Whether the unmapped values of each remaining row of the document are compared. */
+  private boolean comparesAllRows = true;
+
   AffectedDataFinder(PostgresSettings settings, Connection connection, List<MappedTable> tables) {
     this.settings = settings;
     this.connection = connection;
@@ -163,9 +166,14 @@ final class AffectedDataFinder {
         affected.addAll(new UnmappedColumnReader(connection, table).listDeleted(condition, false));
       }
     }
+    List<Database.Work<List<UnmappedData>>> comparisons = prepareComparisons(change);
     Map<String, TableFile> files = readFiles();
+    setObservedIds(change);
     countEffects(write, true);
     countEffects(List.of(OwnerRules.formatConstraintCheck(connection)), true);
+    for (Database.Work<List<UnmappedData>> comparison : comparisons) {
+      affected.addAll(comparison.run(connection));
+    }
     addCountedRows(affected, files);
     return affected;
   }
@@ -212,8 +220,7 @@ final class AffectedDataFinder {
   private List<Database.Work<List<UnmappedData>>> prepareComparisons(DocumentChange change)
       throws SQLException {
     List<Database.Work<List<UnmappedData>>> comparisons = new ArrayList<>();
-    boolean writesRows = change.rows().stream().anyMatch(row -> row.after() != null);
-    for (MappedTable table : writesRows ? tables : List.<MappedTable>of()) {
+    for (MappedTable table : tables) {
       Sql condition = matchComparedRows(table, change);
       if (!condition.equals(Sql.FALSE)) {
         UnmappedColumnReader reader = new UnmappedColumnReader(connection, table);
@@ -226,15 +233,21 @@ final class AffectedDataFinder {
 
   private Sql matchComparedRows(MappedTable table, DocumentChange change) throws SQLException {
     Sql isInDocument = table.matchDocument("t", change.id());
-    return Sql.of(
-                "SELECT FROM {} t WHERE {} OFFSET {} LIMIT 1",
-                table.getSqlName(),
-                isInDocument,
-                MAX_COMPARED_ROW_COUNT)
-            .queryExists(connection)
-        ? matchRows(table, change, row -> row.before() != null && row.after() != null)
-        : Sql.and(
-            isInDocument, Sql.of("NOT ({})", matchRows(table, change, row -> row.after() == null)));
+    Sql isDeleted = matchRows(table, change, row -> row.after() == null);
+    if (isDeleted.equals(isInDocument)) {
+      return Sql.FALSE;
+    }
+    Sql remains = Sql.and(isInDocument, Sql.of("NOT ({})", isDeleted));
+    if (!Sql.of(
+            "SELECT FROM {} t WHERE {} OFFSET {} LIMIT 1",
+            table.getSqlName(),
+            remains,
+            MAX_COMPARED_ROW_COUNT)
+        .queryExists(connection)) {
+      return remains;
+    }
+    comparesAllRows = false;
+    return matchRows(table, change, row -> row.before() != null && row.after() != null);
   }
 
   /**
@@ -286,7 +299,8 @@ final class AffectedDataFinder {
    * Runs the write, and adds its effects to rowCounts. Deletes of other mapped rows are not among
    * them, because {@link WriteGuard#ROW_TRIGGER} and a live source's transaction refuse those.
    *
-   * @param areDeletes true if every update of a mapped table is such an effect
+   * @param areDeletes true if the write itself updates no row. A trigger's update of the document's
+   *     own row, such as of a total, then counts only if that row's values cannot be compared
    */
   private void countEffects(MoveGuard.Write write, boolean areDeletes) throws SQLException {
     // The counters include earlier transactions that the session has not reported yet.
@@ -299,11 +313,11 @@ final class AffectedDataFinder {
       if (!counters.isMapped()) {
         addRowCount(counters, Action.DELETE, counters.deletedCount());
       }
-      if (areDeletes || !counters.isMapped()) {
-        boolean isUnlinked =
-            counters.unlinkingTableIds().stream()
-                .map(changes::get)
-                .anyMatch(referenced -> referenced != null && referenced.deletedCount() > 0);
+      boolean isUnlinked =
+          counters.unlinkingTableIds().stream()
+              .map(changes::get)
+              .anyMatch(referenced -> referenced != null && referenced.deletedCount() > 0);
+      if (!counters.isMapped() || (areDeletes && (isUnlinked || !comparesAllRows))) {
         addRowCount(counters, isUnlinked ? Action.UNLINK : Action.UPDATE, counters.updatedCount());
       } else {
         addRowCount(counters, Action.UPDATE, counters.otherUpdatedCount());

@@ -36,9 +36,10 @@ final class ComputedColumns {
   /**
    * Each table has a function of its own, because PL/pgSQL can assign only a field that it names. A
    * detour through JSON would turn JSON's null into NULL. Another trigger's update of a header must
-   * leave the columns as they are, because the commit's own statement sets their final values.
-   * During the dry run, the setting docfed.computed_document is # followed by the id of the header
-   * that it reads back.
+   * leave the columns as they are, because the commit's own statement sets their final values. They
+   * are reset before the owner's triggers too, which would see an item counted twice. During the
+   * dry run, the setting docfed.computed_document is # followed by the id of the header that it
+   * reads back.
    */
   private static final String FUNCTION_BODY =
       """
@@ -51,7 +52,11 @@ final class ComputedColumns {
         IF is_nested AND (TG_OP = 'INSERT' OR NOT %1$s) THEN
           RETURN NEW;
         ELSIF TG_NAME = '%2$s' THEN
-          PERFORM set_config(setting, (CASE WHEN is_nested THEN %3$s ELSE %4$s END)::text, true);
+          saved := CASE WHEN is_nested THEN %3$s ELSE %4$s END;
+          PERFORM set_config(setting, saved::text, true);
+          IF is_nested AND document = '' THEN
+            %5$s
+          END IF;
         ELSIF document = '' THEN
           saved := current_setting(setting)::text[];
           %5$s
@@ -162,8 +167,8 @@ final class ComputedColumns {
     List<Sql> statements =
         new ArrayList<>(
             statementWriter.apply(
-                DerivedValues.resetValues(
-                    connection, tables.getFirst(), change.id(), change.rows(), statementWriter)));
+                new DerivedValues(connection, tables.getFirst(), change.id(), statementWriter)
+                    .resetComputedValues(change.rows())));
     statements.add(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
     Sql.join("; ", statements).execute(connection);
     List<RowChange> rows = new ArrayList<>(change.rows());

@@ -6,6 +6,7 @@ import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Field;
@@ -57,6 +58,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   private final JournalTable journal;
   private final ManagedWrites writes;
   private final DryRuns dryRuns;
+  private final ComputationInputs computationInputs = new ComputationInputs();
   private final String documentTable;
 
   private final ManagedTables tables;
@@ -271,6 +273,11 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   }
 
   @Override
+  public void setExistingIds(Set<DocumentId> ids) {
+    writes.setExistingIds(ids);
+  }
+
+  @Override
   public void sync() {
     writes.sync();
   }
@@ -327,7 +334,17 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   public ChangeDependence getChangeDependence() {
     return database.call(
         Deadline.createUnlimited(),
-        connection -> OwnerRules.readDependence(connection, tables.list()));
+        connection ->
+            computationInputs.mayReadOtherRows(connection, tables.list())
+                ? ChangeDependence.ARBITRARY
+                : OwnerRules.readDependence(connection, tables.list()));
+  }
+
+  @Override
+  public boolean computesFromOtherRows() {
+    return database.call(
+        Deadline.createUnlimited(),
+        connection -> computationInputs.mayReadOtherRows(connection, tables.list()));
   }
 
   @Override

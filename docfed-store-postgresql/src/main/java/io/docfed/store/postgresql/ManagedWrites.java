@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.change.DocumentChange;
+import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.source.store.StoreWrite;
 import io.docfed.store.postgresql.table.Sql;
@@ -35,6 +36,7 @@ final class ManagedWrites {
   private volatile Set<Field> emptyFields = Set.of();
 
   private volatile MoveGuard moveGuard;
+  private volatile Set<DocumentId> existingIds = Set.of();
   private volatile boolean suspendsTriggers;
 
   ManagedWrites(
@@ -158,9 +160,20 @@ final class ManagedWrites {
   }
 
   private List<Sql> listSequenceUpdates(StoreWrite write) {
-    OwnerSequences sequences = tables.getBinding().sequences();
-    return new ChangeStatements(settings, sequences.listTables())
-        .mapChangedRows(write.changes(), sequences::formatAdvance);
+    return tables
+        .getBinding()
+        .sequences()
+        .listAdvances(
+            write.changes(),
+            existingIds,
+            (table, changes) ->
+                new ChangeStatements(settings, List.of(table))
+                    .mapChangedRows(changes, (_, rows) -> rows)
+                    .getFirst());
+  }
+
+  void setExistingIds(Set<DocumentId> ids) {
+    existingIds = ids;
   }
 
   List<Sql> listStatements(DocumentChange change) {

@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import com.google.common.collect.ImmutableMap;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
@@ -23,13 +24,25 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The database of a live source, with the options and the mapping rules of a read-only one. */
 public final class MappedDatabase {
   /** The text of values must not depend on the role's or the database's defaults. */
-  private static final String OUTPUT_SETTINGS =
-      "SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET bytea_output = 'hex'"
-          + "; SET extra_float_digits = 3; SET statement_timeout = 0; SET idle_session_timeout = 0";
+  public static final ImmutableMap<String, String> OUTPUT_SETTINGS =
+      ImmutableMap.of(
+          "TimeZone", "UTC",
+          "DateStyle", "ISO",
+          "IntervalStyle", "postgres",
+          "bytea_output", "hex",
+          "extra_float_digits", "3");
+
+  private static final String READ_SETTINGS =
+      OUTPUT_SETTINGS.entrySet().stream()
+          .map(setting -> "SET %s = '%s'; ".formatted(setting.getKey(), setting.getValue()))
+          .collect(
+              Collectors.joining(
+                  "", "", "SET statement_timeout = 0; SET idle_session_timeout = 0"));
 
   /**
    * An amendment yields before an owner's transaction could be chosen to resolve a deadlock. A
@@ -104,7 +117,7 @@ public final class MappedDatabase {
     properties.setProperty("binaryTransfer", "false");
     properties.setProperty("socketTimeout", String.valueOf(socketTimeout.toSeconds()));
     return connect(
-        properties, OUTPUT_SETTINGS + "; SET lock_timeout = '1s'; SET synchronous_commit = local");
+        properties, READ_SETTINGS + "; SET lock_timeout = '1s'; SET synchronous_commit = local");
   }
 
   /** Opens a connection in which the owner's triggers and defaults see the owner's settings. */
@@ -127,7 +140,7 @@ public final class MappedDatabase {
     properties.setProperty("replication", "database");
     properties.setProperty("preferQueryMode", "simple");
     properties.setProperty("assumeMinServerVersion", "10");
-    return connect(properties, OUTPUT_SETTINGS + "; SET lock_timeout = 0");
+    return connect(properties, READ_SETTINGS + "; SET lock_timeout = 0");
   }
 
   private Connection connect(Properties properties, String initializationSql) throws SQLException {

@@ -144,10 +144,14 @@ final class StagedLoads {
       for (String name : loadNames) {
         Sql rows = Sql.of("({}) t", selectRows(name, table, table.listColumns()));
         managedTables.createChecksums(table).addRows(rows).execute(connection);
-        if (sequences.listTables().contains(table)) {
-          sequences.formatAdvance(table, rows).execute(connection);
-        }
       }
+      Sql loadedRows =
+          Sql.join(
+              " UNION ALL ",
+              loadNames.stream()
+                  .map(name -> Sql.of("({})", selectRows(name, table, table.listColumns())))
+                  .toList());
+      sequences.advancePastLoad(connection, table, Sql.of("({}) t", loadedRows), isCopy(importId));
       if (unindexedTables.contains(table)) {
         OwnTables.createIndexes(connection, settings.getSource(), table.getMapping());
       }

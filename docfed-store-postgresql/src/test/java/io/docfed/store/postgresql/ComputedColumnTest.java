@@ -85,6 +85,14 @@ class ComputedColumnTest extends ReadOnlyFixture {
             CREATE TRIGGER set_flags BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION set_flags()""",
             "identity: {id: BIGINT}, fields: {flags: 'JSON?'}",
             "SELECT id, flags FROM orders");
+    try (Store store = openComputing(source, "flags")) {
+      applyChange(store, changeOrder(1, null, Row.of(2L, value)));
+    }
+    assertThat(SERVER.queryStrings(source.database, "SELECT (flags IS NULL)::text FROM orders"))
+        .containsExactly(isSqlNull);
+  }
+
+  private Store openComputing(TestSource source, String fieldName) {
     Shard shard = source.configureShard(false, "");
     StoreConfig config = shard.source().store();
     Source computing =
@@ -99,15 +107,42 @@ class ComputedColumnTest extends ReadOnlyFixture {
                 config.type(),
                 List.of(),
                 List.of(),
-                List.of(source.getField("flags")),
+                List.of(source.getField(fieldName)),
                 config.options()));
-    try (Store store =
-        new PostgresStoreProvider()
-            .open(source.schema, new Shard(0, computing, 0), directory, true)) {
-      applyChange(store, changeOrder(1, null, Row.of(2L, value)));
+    return new PostgresStoreProvider()
+        .open(source.schema, new Shard(0, computing, 0), directory, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          NEW.number := extract(year FROM now())                              | false
+          NEW.number := nextval('numbers'); INSERT INTO audit VALUES (NEW.id) | false
+          INSERT INTO audit VALUES (NEW.id) RETURNING id INTO NEW.number      | true
+          NEW.number := (SELECT count(*) FROM Orders)                         | true
+          NEW.number := count_audits()                                        | true
+          EXECUTE 'SELECT 1' INTO NEW.number                                  | true
+          """)
+  void noticesWhenATriggerBeginsToReadOtherRows(String body, boolean readsOtherRows) {
+    String function =
+        "CREATE OR REPLACE FUNCTION set_number() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;";
+    TestSource source =
+        new TestSource(
+            SERVER,
+            """
+            CREATE TABLE orders (id bigint PRIMARY KEY, number int); CREATE TABLE audit (id bigint); CREATE SEQUENCE numbers;
+            CREATE FUNCTION count_audits() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM audit'; %s
+            CREATE TRIGGER set_number BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION set_number()"""
+                .formatted(function.formatted("NEW.number := 1")),
+            "identity: {id: BIGINT}, fields: {number: 'INTEGER?'}",
+            "SELECT id, number FROM orders");
+    try (Store store = openComputing(source, "number")) {
+      assertThat(store.computesFromOtherRows()).isFalse();
+      source.execute(function.formatted(body));
+      assertThat(store.computesFromOtherRows()).isEqualTo(readsOtherRows);
     }
-    assertThat(SERVER.queryStrings(source.database, "SELECT (flags IS NULL)::text FROM orders"))
-        .containsExactly(isSqlNull);
   }
 
   @Test

@@ -5,8 +5,11 @@ import static io.docfed.source.store.conformance.RandomStoreWorkload.createWrite
 import static io.docfed.source.store.conformance.RandomStoreWorkload.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.docfed.model.id.DocumentId;
 import io.docfed.source.store.Store;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +26,7 @@ class SequenceTest extends ManagedFixture {
     "'', 500000, 500001",
     "CACHE 20, 50, 51",
     "INCREMENT 10, 25, 31",
+    "INCREMENT 30, 500000, 500011",
     "START 100, 7, 101",
     "MAXVALUE 1000, 5000, 1",
     "INCREMENT -1 MINVALUE 1 MAXVALUE 100, 50, 49"
@@ -84,6 +88,24 @@ class SequenceTest extends ManagedFixture {
     source.execute("SELECT setval('ids', 1)");
     source.openManaged("", directory).close();
     assertThat(getNextValue("ids")).isEqualTo("10");
+  }
+
+  @Test
+  void neitherAMoveNorACopyNorOpeningAdvancesSequenceToAForeignId() {
+    source.execute(IDENTITY.formatted(""));
+    try (Store store = source.openManaged("", directory)) {
+      store.setExistingIds(Set.of(DocumentId.of(1_000_010)));
+      store.write(createWrite(5, createOrder(1_000_010, "N", 10)));
+      stage(
+          store,
+          "copy-6",
+          LongStream.of(40, 41, 2_000_010)
+              .mapToObj(id -> createImport(id, "N", 10).getFirst())
+              .toList());
+      store.write(createAttach(6, "copy-6"));
+    }
+    source.openManaged("", directory).close();
+    assertThat(getNextValue("ids")).isEqualTo("42");
   }
 
   private String getNextValue(String sequenceName) {

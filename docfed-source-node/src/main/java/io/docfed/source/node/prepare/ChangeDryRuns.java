@@ -125,6 +125,11 @@ public final class ChangeDryRuns {
     return !undecidedById.isEmpty();
   }
 
+  /** Like {@link #hasUndecided}, but ignores the changes of one document. */
+  synchronized boolean hasOtherUndecided(DocumentId excludedId, long checkedPosition) {
+    return !listUndecided(excludedId, checkedPosition).isEmpty();
+  }
+
   private synchronized void removeApplied(long checkedPosition) {
     undecidedById.values().removeIf(undecided -> undecided.decidingCommit() <= checkedPosition);
   }

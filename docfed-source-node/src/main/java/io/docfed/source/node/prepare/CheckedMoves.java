@@ -2,6 +2,7 @@ package io.docfed.source.node.prepare;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
@@ -11,9 +12,11 @@ import io.docfed.model.io.Codecs;
 import io.docfed.source.store.Store;
 import io.docfed.source.version.JournalUpdate;
 import io.docfed.source.version.VersionedStore;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -66,6 +69,7 @@ public final class CheckedMoves {
 
   /** Runs a write or a dry run of the commits, which fails if a move would destroy data. */
   public void runWithMovedRows(List<? extends Commit> commits, Runnable write) {
+    store.setExistingIds(listExistingIds(commits));
     if (movesByKey.isEmpty()) {
       write.run();
       return;
@@ -84,6 +88,19 @@ public final class CheckedMoves {
     } finally {
       store.setMovedRows(List.of());
     }
+  }
+
+  private static Set<DocumentId> listExistingIds(List<? extends Commit> commits) {
+    Set<DocumentId> ids = new HashSet<>();
+    Set<DocumentId> createdIds = new HashSet<>();
+    for (Commit commit : commits) {
+      for (Commit.Amendment amendment : commit.amendments()) {
+        (amendment.info().kind() == AmendmentInfo.Kind.CREATE ? createdIds : ids)
+            .add(amendment.documentId());
+      }
+    }
+    ids.removeAll(createdIds);
+    return ids;
   }
 
   /** Deletes the moves that were checked before the snapshot, which can no longer commit. */

@@ -70,6 +70,7 @@ public final class Intents {
   private final Object checkLock = new Object();
 
   private final ChangeDryRuns dryRuns;
+  private final ComputationQueue computations = new ComputationQueue(System::nanoTime);
 
   /** Covers the commits that can have overtaken a prepare. */
   private final Cache<DocumentId, Long> lastCommitsById =
@@ -92,6 +93,7 @@ public final class Intents {
 
   public void load() {
     ruleVersion = store.readRuleVersion();
+    computations.raiseMinSnapshot(versions.getPosition());
     boolean tracksChanges = store.getChangeDependence() == ChangeDependence.ARBITRARY;
     store.scanJournal(
         PREFIX,
@@ -164,6 +166,38 @@ public final class Intents {
       long snapshot, DocumentId id, List<DocumentChange> changes, boolean isLarge) {
     checkCapacity();
     boolean hasTriggers = store.getChangeDependence() == ChangeDependence.ARBITRARY;
+    if (!hasTriggers || !store.computesFromOtherRows()) {
+      return tryAndReserve(snapshot, id, changes, isLarge, hasTriggers);
+    }
+    synchronized (checkLock) {
+      if (getLastCommit(id) > snapshot) {
+        throw ComputationQueue.createOutdatedError();
+      }
+      boolean hasOtherIntent = dryRuns.hasOtherUndecided(id, versions.getPosition());
+      if (hasOtherIntent) {
+        recordConflict();
+      }
+      computations.admitAmendment(id, snapshot, isLarge, hasOtherIntent);
+      try {
+        return tryAndReserve(snapshot, id, changes, isLarge, true);
+      } catch (RuntimeException e) {
+        computations.removeEntry(id);
+        throw e;
+      } finally {
+        // A slow replica may apply the commit during its prepare.
+        if (getLastCommit(id) > snapshot) {
+          computations.removeEntry(id);
+        }
+      }
+    }
+  }
+
+  private DryRun tryAndReserve(
+      long snapshot,
+      DocumentId id,
+      List<DocumentChange> changes,
+      boolean isLarge,
+      boolean hasTriggers) {
     synchronized (checkLock) {
       if (intentCount == 0) {
         ruleVersion = store.readRuleVersion();
@@ -224,7 +258,8 @@ public final class Intents {
    */
   boolean acceptsDuringLargeCommit(List<DocumentChange> changes, Deadline deadline) {
     checkCapacity();
-    return ((ConcurrentDryRunStore) store).acceptsIndependently(changes, deadline);
+    return !store.computesFromOtherRows()
+        && ((ConcurrentDryRunStore) store).acceptsIndependently(changes, deadline);
   }
 
   /** Like {@link #save}, during a large commit. */
@@ -318,6 +353,8 @@ public final class Intents {
    */
   public synchronized List<String> removeDecided(DocumentId id, long commitNumber) {
     lastCommitsById.put(id, commitNumber);
+    computations.raiseMinSnapshot(commitNumber);
+    computations.removeEntry(id);
     dryRuns.markDecided(id, commitNumber);
     List<String> keys = new ArrayList<>();
     intentsById.computeIfPresent(
@@ -335,6 +372,7 @@ public final class Intents {
 
   /** Deletes the intents below {@code horizon}. Every commit that the log holds must be applied. */
   public void expire(long horizon) {
+    computations.expire(horizon);
     dryRuns.expire(horizon);
     List<String> keys = new ArrayList<>();
     synchronized (this) {

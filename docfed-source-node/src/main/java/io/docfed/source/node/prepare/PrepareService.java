@@ -147,9 +147,14 @@ public final class PrepareService implements Runnable, AutoCloseable {
                 if (waitedNanos > RESERVATION_TIMEOUT.toNanos()) {
                   throw e;
                 }
-                CompletableFuture.delayedExecutor(
-                        Math.max(MIN_RETRY_NANOS, waitedNanos / 8), TimeUnit.NANOSECONDS)
-                    .execute(() -> request.call().runHandler(_ -> enqueuer.accept(request)));
+                Runnable retry = () -> request.call().runHandler(_ -> enqueuer.accept(request));
+                if (e.wakeUp == null) {
+                  CompletableFuture.delayedExecutor(
+                          Math.max(MIN_RETRY_NANOS, waitedNanos / 8), TimeUnit.NANOSECONDS)
+                      .execute(retry);
+                } else {
+                  CompletableFuture<?> _ = e.wakeUp.thenRunAsync(retry);
+                }
               }
             });
   }

@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The constraint values that intents hold. A store checks each change against committed rows only,
@@ -35,8 +37,22 @@ public final class Reservations {
   public static final class ReservedValueException extends DocfedException {
     @Serial private static final long serialVersionUID = 1;
 
+    /** Completes when the write should be tried again. If null, the caller backs off. */
+    final transient @Nullable CompletableFuture<?> wakeUp;
+
     private ReservedValueException(String message) {
+      this(message, null);
+    }
+
+    private ReservedValueException(String message, @Nullable CompletableFuture<?> wakeUp) {
       super(ErrorCode.OVERLOADED, message);
+      this.wakeUp = wakeUp;
+    }
+
+    static ReservedValueException createForComputation(CompletableFuture<?> wakeUp) {
+      return new ReservedValueException(
+          "the source computes values from other rows, so it takes one amendment at a time, and others are in progress",
+          wakeUp);
     }
 
     public static ReservedValueException createForTriggers(String otherWrite) {

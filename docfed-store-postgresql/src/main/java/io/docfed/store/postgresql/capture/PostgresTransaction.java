@@ -17,7 +17,6 @@ import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.store.postgresql.DerivedValues;
 import io.docfed.store.postgresql.MappedDatabase;
-import io.docfed.store.postgresql.OwnerSequences;
 import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
@@ -26,7 +25,6 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,8 +41,9 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
   private final DocumentId id;
   private final List<RowStatements> tables;
   private final List<DocumentChange> moveRemovals = new ArrayList<>();
-  private final Set<Integer> writtenFragmentIndexes = new HashSet<>();
+  private final List<RowChange> writtenRows = new ArrayList<>();
   private @Nullable Connection connection;
+  private boolean isExistingDocument;
   private boolean hasEnded;
 
   /** The connection is in a transaction, and goes back to the writer at the end. */
@@ -110,9 +109,17 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
   }
 
   @Override
+  public void markExistingDocument() {
+    isExistingDocument = true;
+  }
+
+  @Override
   public boolean tryWriteRows(List<RowChange> changes) {
     return call(
         session -> {
+          for (RowStatements table : tables) {
+            table.checkExactValues(session, changes);
+          }
           WriteObserver observer = new WriteObserver(session, selectBatchState(changes), tables);
           writeRows(session, changes, observer::writeInBatches);
           return observer.keepUnlessOtherRowsChanged();
@@ -148,8 +155,8 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
           WriteObserver observer = new WriteObserver(session, binding.writeCountQuery(), tables);
           writeRows(
               session,
-              DerivedValues.resetValues(
-                  session, binding.tables().getFirst(), id, changes, this::listWrites),
+              new DerivedValues(session, binding.tables().getFirst(), id, this::listWrites)
+                  .resetLiveValues(changes, isExistingDocument, this::createRefusal),
               (writes, isLast) -> observer.writeOneByOne(writes, isLast, this::createRefusal));
           return true;
         });
@@ -164,9 +171,7 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
    */
   private void writeRows(Connection session, List<RowChange> changes, StatementRunner runner)
       throws SQLException {
-    changes.stream()
-        .filter(change -> change.after() != null)
-        .forEach(change -> writtenFragmentIndexes.add(change.fragmentIndex()));
+    writtenRows.addAll(changes);
     DocumentChange remaining =
         database
             .createMoveGuard(moveRemovals)
@@ -184,12 +189,14 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
 
   /** A rollback does not undo this, so a preview omits it. */
   private void advanceSequences(Connection session) throws SQLException {
-    OwnerSequences sequences = binding.sequences();
-    for (RowStatements table : tables) {
-      if (writtenFragmentIndexes.contains(table.getFragmentIndex())
-          && sequences.listTables().contains(table.table())) {
-        sequences.formatAdvance(table.table(), table.formatDocumentRows()).execute(session);
-      }
+    for (Sql statement :
+        binding
+            .sequences()
+            .listAdvances(
+                List.of(new DocumentChange(id, writtenRows)),
+                isExistingDocument ? Set.of(id) : Set.of(),
+                (table, _) -> new RowStatements(table, id).formatDocumentRows())) {
+      statement.execute(session);
     }
   }
 

@@ -14,6 +14,7 @@ import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,17 +54,58 @@ record RowStatements(MappedTable table, DocumentId id) {
       return List.of();
     }
     List<Field> fields = listFields();
-    return Sql.of(
+    Sql query =
+        Sql.of(
             "SELECT {} FROM {} t WHERE {} ORDER BY t.{} LIMIT {} FOR {}",
-            fields.isEmpty() ? "1" : table.selectFields("t", fields),
+            fields.isEmpty() ? "1" : table.selectCapturedFields("t", fields),
             table.getSqlName(),
             Sql.and(
                 selection.isWholeDocument() ? matchDocument() : matchKeys(itemKeys), matchView()),
             table.listKeyColumns().getLast().getSqlName(),
             RowSelection.MAX_ROW_COUNT + 1,
             // Only the stronger mode makes an insert wait that refers to the row.
-            selection.isWholeDocument() ? "UPDATE" : "NO KEY UPDATE")
-        .queryRows(connection, row -> table.readRow(fields, row, 1));
+            selection.isWholeDocument() ? "UPDATE" : "NO KEY UPDATE");
+    ControlConnection.Work<List<Row>> read =
+        session -> query.queryRows(session, row -> table.readRow(fields, row, 1));
+    return table.listColumns().stream().anyMatch(MappedColumn::isConvertedToText)
+        ? OutputSettings.callWithCaptureSettings(connection, read)
+        : read.run(connection);
+  }
+
+  /** Throws INVALID_REQUEST if a column would store other text than one of the changes sets. */
+  void checkExactValues(Connection connection, List<RowChange> changes) throws SQLException {
+    for (MappedColumn column : table.listColumns()) {
+      List<String> literals =
+          column.isConvertedToText() ? listWrittenLiterals(column, changes) : List.of();
+      if (!literals.isEmpty()) {
+        OutputSettings.callWithCaptureSettings(
+            connection,
+            session -> {
+              column.checkExactLiterals(session, literals);
+              return true;
+            });
+      }
+    }
+  }
+
+  private List<String> listWrittenLiterals(MappedColumn column, List<RowChange> changes) {
+    int columnIndex = table.listColumns().indexOf(column);
+    List<String> literals = new ArrayList<>();
+    for (RowChange change : changes) {
+      Row after = change.after();
+      if (change.fragmentIndex() == getFragmentIndex() && after != null) {
+        String literal =
+            columnIndex == 0
+                ? (change.before() == null ? table.formatKey(id, after).getFirst() : null)
+                : (change.setsField(column.getMapping().getField())
+                    ? column.formatValue(after.get(column.getMapping().getField()))
+                    : null);
+        if (literal != null) {
+          literals.add(literal);
+        }
+      }
+    }
+    return literals;
   }
 
   /** Returns a FROM clause for the document's rows {@code t}. */

@@ -3,6 +3,8 @@ package io.docfed.store.postgresql.table;
 import io.docfed.model.expression.ArrayText;
 import io.docfed.model.value.StoredArrays;
 import io.docfed.source.mapping.FieldMapping;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -75,6 +77,11 @@ final class ArrayColumn extends StructuredColumn {
       literals.add(literal);
     }
     return ArrayText.format(literals, Object::toString);
+  }
+
+  @Override
+  String readLiteral(ResultSet row) throws SQLException {
+    return String.valueOf(formatValue(readValue(row, 1)));
   }
 
   @Override

@@ -154,6 +154,50 @@ public abstract class MappedColumn implements SqlField {
     return true;
   }
 
+  /** Returns whether the field holds the text of another type, which settings can affect. */
+  public boolean isConvertedToText() {
+    return !isWritable() || mayRespell();
+  }
+
+  /** Throws INVALID_REQUEST unless the column's type prints each literal as it was written. */
+  public void checkExactLiterals(Connection connection, List<String> literals) throws SQLException {
+    String type =
+        Sql.of(
+                "SELECT format_type({}, {})",
+                Sql.bind(column.sqlType(), "regtype"),
+                column.hasType("money") ? -1 : column.modifier())
+            .queryStrings(connection)
+            .getFirst();
+    List<String> storedLiterals =
+        Sql.of(
+                "SELECT {} FROM unnest({}) WITH ORDINALITY l(literal, n), LATERAL (SELECT l.literal::{} AS {}) t ORDER BY l.n",
+                getCapturedValue("t"),
+                Sql.bindArray(literals, "text"),
+                type,
+                sqlName)
+            .queryRows(connection, this::readLiteral);
+    for (int index = 0; index < literals.size(); index++) {
+      if (!literals.get(index).equals(storedLiterals.get(index))) {
+        throw mapping.createWriteError(
+            literals.get(index),
+            "column %s (%s) would store it as %s"
+                .formatted(column.name(), type, storedLiterals.get(index)));
+      }
+    }
+  }
+
+  /** Returns the literal of the row's first column, which is a text from {@link #getValue}. */
+  String readLiteral(ResultSet row) throws SQLException {
+    return row.getString(1);
+  }
+
+  /** Like {@link #getValue}. Capture reads the output of xml, which omits a declaration. */
+  String getCapturedValue(String alias) {
+    return column.hasType("xml")
+        ? "CASE WHEN %1$s IS NOT NULL THEN concat(%1$s) END".formatted(getReference(alias))
+        : getValue(alias);
+  }
+
   /** Returns whether the column's type may store a literal as other text, such as t as true. */
   public boolean mayRespell() {
     return false;

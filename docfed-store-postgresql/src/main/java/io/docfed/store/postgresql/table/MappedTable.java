@@ -357,6 +357,19 @@ public final class MappedTable {
         .collect(Collectors.joining(", "));
   }
 
+  /** Like {@link #selectFields}, with the values that a live source's mirror has. */
+  public String selectCapturedFields(String alias, List<Field> selected) {
+    return selected.stream()
+        .map(this::getField)
+        .map(
+            field ->
+                field.formatResult(
+                    field instanceof MappedColumn column
+                        ? column.getCapturedValue(alias)
+                        : field.getValue(alias)))
+        .collect(Collectors.joining(", "));
+  }
+
   public Row readRow(List<Field> selected, ResultSet row, int firstIndex) throws SQLException {
     @Nullable Object[] values = new Object[mapping.getFragment().rowWidth()];
     int index = firstIndex;
