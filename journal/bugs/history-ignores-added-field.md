@@ -10,4 +10,4 @@ Fixed.
 
 **Fix.** For a commit from before such a field, the filter is tested with the value that the field was adopted with. If the document was dropped in between, no value is known, and the commit is hidden.
 
-**Test.** `DatabaseEditTest.filtersEarlierHistoryByTheAdoptedValueOfAnAddedField`.
+That still showed amendments from a time when the value was another, so such commits are [now withheld](past-versions-ignore-policy.md).

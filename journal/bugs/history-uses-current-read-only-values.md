@@ -22,4 +22,4 @@ The first two also change the log's format. To cover read-only parts other than 
 
 **Test.** `ReadOnlyHeaderTest.historyIsReadableOnlyUnderARowFilterOnManagedFields`. The test that it replaces asserted that this history is returned.
 
-**Limit.** A header part other than the root, which was read-only and has been adopted since, is tested with its adopted values for the earlier commits.
+The commits from before the adoption of such a part are [withheld](past-versions-ignore-policy.md).

@@ -11,6 +11,7 @@ import io.docfed.mediator.amendment.AmendmentService;
 import io.docfed.mediator.amendment.ChangeFormat;
 import io.docfed.mediator.amendment.ChangeWriter;
 import io.docfed.mediator.amendment.EarlierFederations;
+import io.docfed.mediator.amendment.PastVisibility;
 import io.docfed.mediator.amendment.TransactionCoordinator;
 import io.docfed.mediator.amendment.VersionOverlay;
 import io.docfed.mediator.cache.RingStore;
@@ -94,17 +95,19 @@ public final class Mediator implements AutoCloseable {
             snapshot -> VersionFloor.find(commitLog, snapshot),
             settings.cacheStore());
     liveSources = new LiveSources(federation, commitLog);
+    EarlierFederations earlierFederations = new EarlierFederations(commitLog);
+    PastVisibility pastVisibility = new PastVisibility(federation, commitLog, earlierFederations);
     engine =
         new QueryEngine(
             federation.getSchema(),
-            liveSources.guardReaders(readers),
+            pastVisibility.guardReaders(liveSources.guardReaders(readers)),
             EarlyReadPolicy.wrap(liveSources, federation, settings.earlyReads()),
             settings.cursorKey(),
             temporaryDirectory);
 
     feed =
         new FeedContext(
-            federation, commitLog, readers, liveSources, new EarlierFederations(commitLog));
+            federation, commitLog, readers, liveSources, earlierFederations, pastVisibility);
     filters = new FilterCompiler(federation.getSchema(), readers, temporaryDirectory);
     amendments =
         new AmendmentCoordinator(

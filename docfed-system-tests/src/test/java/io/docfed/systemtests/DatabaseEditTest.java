@@ -161,7 +161,7 @@ class DatabaseEditTest {
   }
 
   @Test
-  void filtersEarlierHistoryByTheAdoptedValueOfAnAddedField() throws Exception {
+  void withholdsTheHistoryBeforeAFilteredFieldWasAdded() throws Exception {
     startCluster(original, 1);
     client.sendAmendment("orders", 1, Json.parse("{\"set\": {\"total\": 7}}")).requireSuccess();
     ObjectNode edited = original.deepCopy();
@@ -169,13 +169,10 @@ class DatabaseEditTest {
     federation.applyDefinition(edited);
     String path = "/v1/documents/orders/1/history";
 
-    assertThat(
-            client
-                .createAnalyst("ann", "cost = 40")
-                .sendGet(path)
-                .requireSuccess()
-                .get("amendments"))
-        .hasSize(1);
+    ApiClient matching = client.createAnalyst("ann", "cost = 40");
+    assertThat(matching.sendGet(path).requireSuccess().get("amendments")).isEmpty();
+    client.sendAmendment("orders", 1, Json.parse("{\"set\": {\"total\": 8}}")).requireSuccess();
+    assertThat(matching.sendGet(path).requireSuccess().get("amendments")).hasSize(1);
 
     long version =
         client

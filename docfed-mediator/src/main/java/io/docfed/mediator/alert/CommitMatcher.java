@@ -29,13 +29,16 @@ import io.docfed.model.expression.Interpreter;
 import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.memory.HeapShare;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.DocumentData;
 import io.docfed.planner.sql.DocumentAccess;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -171,6 +174,7 @@ public final class CommitMatcher implements SearchMatcher {
     private final CommitBatch batch;
     private final Deadline lifetime;
     private final Set<String> resynchronizedSearchIds = new HashSet<>();
+    private final Map<Set<Field>, Long> firstSnapshotsByFilterFields = new HashMap<>();
 
     Commits(CommitBatch batch, Deadline lifetime) {
       this.batch = batch;
@@ -265,6 +269,14 @@ public final class CommitMatcher implements SearchMatcher {
               .toList();
       budget.startChange();
       for (SearchIndex.Entry entry : index.findCandidates(versions, change.rows())) {
+        long firstSnapshot =
+            firstSnapshotsByFilterFields.computeIfAbsent(
+                entry.access.getFilterFields(),
+                fields -> feed.pastVisibility().findFirstSnapshot(fields, lifetime));
+        if (change.snapshot() <= firstSnapshot) {
+          resynchronizeSearch(entry.search, "a field of your row filter has been loaded", sink);
+          continue;
+        }
         try {
           Alert alert =
               budget

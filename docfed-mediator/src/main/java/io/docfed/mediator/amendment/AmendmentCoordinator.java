@@ -114,6 +114,7 @@ public final class AmendmentCoordinator implements AmendmentService {
     schema = federation.getSchema();
     this.log = log;
     ChangeRouter router = new ChangeRouter(federation);
+    EarlierFederations earlierFederations = new EarlierFederations(log);
     context =
         new CoordinatorContext(
             federation,
@@ -126,7 +127,8 @@ public final class AmendmentCoordinator implements AmendmentService {
             new UnusedIds(federation, sources),
             new LargeWritePermits(),
             new TemporaryDiskBudget(TEMPORARY_DISK_BYTES),
-            new EarlierFederations(log),
+            earlierFederations,
+            new PastVisibility(federation, log, earlierFederations),
             lookup);
     resends = new ResendCheck(log, context.earlierFederations());
     documents = new DocumentParser(federation);

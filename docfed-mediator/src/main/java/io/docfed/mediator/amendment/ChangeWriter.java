@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Streams;
 import io.docfed.commitlog.AmendmentInfo;
@@ -22,6 +23,7 @@ import io.docfed.model.expression.WorkMeter;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.json.JsonInput;
+import io.docfed.model.json.JsonNulls;
 import io.docfed.model.json.JsonValues;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
@@ -31,9 +33,12 @@ import io.docfed.model.value.Row;
 import io.docfed.planner.sql.DocumentAccess;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -135,20 +140,24 @@ public final class ChangeWriter {
   /** Accounts for commits that the request holds, which replace the previous ones. */
   public void countPage(List<Commit.Amendment> commits) {
     long byteCount = 0;
+    // The documents of a transaction share one reason.
+    Set<@Nullable String> reasons = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Commit.Amendment commit : commits) {
+      String reason = commit.info().reason();
       byteCount +=
           BYTES_PER_COMMIT
               + commit.inlineByteCount()
-              + SqlValues.estimateBytes(commit.info().reason());
+              + (reasons.add(reason) ? SqlValues.estimateBytes(reason) : 0);
     }
     reserveMemory(byteCount);
     pageBytes = Math.max(pageBytes, byteCount);
     meter.addWork(byteCount);
   }
 
+  /** Omits the parts whose collection the schema has dropped. */
   private Iterable<ShardChange> readParts(Commit.Amendment commit) {
     return Iterables.transform(
-        commit.changes(),
+        Iterables.filter(commit.changes(), part -> !part.change().rows().isEmpty()),
         part -> {
           countPart(part.change().rows());
           return part;
@@ -296,6 +305,10 @@ public final class ChangeWriter {
     json.writeObjectFieldStart(name);
     for (Field field : fields) {
       writeValue(json, field.name(), field.type(), row.get(field));
+    }
+    List<String> nullNames = JsonNulls.findNames(fields, row::get);
+    if (nullNames != null) {
+      json.writeObjectField(JsonNulls.KEY, Maps.toMap(nullNames, _ -> true));
     }
     json.writeEndObject();
   }

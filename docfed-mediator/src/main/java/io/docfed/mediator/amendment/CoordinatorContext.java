@@ -26,6 +26,7 @@ record CoordinatorContext(
     LargeWritePermits uploadPermits,
     TemporaryDiskBudget diskBudget,
     EarlierFederations earlierFederations,
+    PastVisibility pastVisibility,
     DocumentLookup lookup) {
   /** A drop is how an officer gives up an id that a live partition has inserted too. */
   CoordinatorContext forDrop() {
@@ -41,6 +42,7 @@ record CoordinatorContext(
         uploadPermits,
         diskBudget,
         earlierFederations,
+        pastVisibility,
         lookup);
   }
 

@@ -44,7 +44,8 @@ public final class EarlierFederations {
     return federationsByVersion.get(version, this::readFederation);
   }
 
-  private long getStart(long version) {
+  /** Returns the number of the commit of a version after the initial one. */
+  long getStart(long version) {
     Long number = commitNumbersByVersion.get(version);
     if (number == null) {
       number = requireNonNull(log.readDefinition(version, Deadline.createUnlimited())).getNumber();

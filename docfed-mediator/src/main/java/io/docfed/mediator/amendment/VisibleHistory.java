@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.model.Deadline;
-import io.docfed.model.catalog.Federation;
-import io.docfed.model.catalog.Source;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
@@ -32,6 +30,10 @@ final class VisibleHistory {
   private final PolicyGuard guard;
   private final ChangeWriter writer;
   private final DocumentId id;
+
+  /** The row filter cannot be tested before the commits up to this one. */
+  private final long firstSnapshot;
+
   private Row header;
 
   /** The row filter's fields whose values no commit has supplied since {@link #resetHeader}. */
@@ -54,6 +56,10 @@ final class VisibleHistory {
     draft.checkExists(guard);
     header = requireNonNull(draft.getHeader());
     guard.checkHistoryAccess(header);
+    firstSnapshot =
+        context
+            .pastVisibility()
+            .getFirstSnapshot(guard.getFilterFields(), Deadline.createUnlimited());
     rootVersion = getVersion(header);
     undoneVersion = snapshot.number() + 1;
   }
@@ -71,6 +77,9 @@ final class VisibleHistory {
               context.log(), id, undoneVersion, Math.max(limit, MIN_SCANNED_COMMITS));
       long expiredVersion = context.readExpiredVersion(id);
       for (Commit.Amendment commit : commits) {
+        if (commit.getNumber() <= firstSnapshot) {
+          return page;
+        }
         if (page.size() < limit && commit.getNumber() < expiredVersion) {
           // An owner's change of the header may be missing above this commit.
           resetHeader();
@@ -87,40 +96,19 @@ final class VisibleHistory {
   private boolean canSkipCommitsFrom(long beforeVersion) {
     return context.router().getHeaderGroups().size() == 1
         && writer.readHistory(context.log(), id, beforeVersion, 1).stream()
-            .allMatch(
-                commit ->
-                    hasRoot(writer.readHeaderChange(commit)) && listLaterFields(commit).isEmpty());
-  }
-
-  /**
-   * Returns the row filter's fields that were added after the commit, with a database's values. The
-   * commit's NULL in such a field says nothing.
-   */
-  private List<Field> listLaterFields(Commit.Amendment commit) {
-    Federation earlier = context.earlierFederations().findAt(commit.getNumber());
-    if (earlier == null) {
-      return List.of();
-    }
-    List<Field> earlierFields = earlier.getSchema().getHeader().fields();
-    return guard.getFilterFields().stream()
-        .filter(field -> earlierFields.stream().noneMatch(old -> old.index() == field.index()))
-        .filter(
-            field ->
-                context.federation().getGroup(field).sources().stream()
-                    .anyMatch(Source::hasOwnerRows))
-        .toList();
+            .allMatch(commit -> hasRoot(writer.readHeaderChange(commit)));
   }
 
   /** Returns whether the commit is visible. */
   private boolean undoCommit(Commit.Amendment commit) {
     ChangeList.Entry change = writer.readHeaderChange(commit);
     AmendmentInfo.Kind kind = commit.info().kind();
-    List<Field> laterFields = listLaterFields(commit);
+
     undoneVersion = commit.getNumber();
     if (kind == AmendmentInfo.Kind.DROP) {
       // A drop holds every part that had a row, so the other fields were null.
       resetHeader();
-      unknownFields.retainAll(laterFields);
+      unknownFields.clear();
     } else if (!hasRoot(change) && rootVersion > commit.getNumber()) {
       // An import or a rebaseline has replaced the read-only root of that time.
       resetHeader();
@@ -129,7 +117,7 @@ final class VisibleHistory {
     if (change == null) {
       return isHeaderVisible();
     }
-    laterFields.forEach(change.knownFields::remove);
+
     boolean isVisible = true;
     if (kind != AmendmentInfo.Kind.DROP) {
       patchHeader(change.knownFields, change.after);

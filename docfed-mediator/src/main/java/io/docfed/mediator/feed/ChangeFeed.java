@@ -79,7 +79,7 @@ public final class ChangeFeed {
                   : waiter.readSuspended(() -> readBatch(after, deadline)))
               .limitDocuments(request.limit());
       var _ = context.getGovernor().admitWork(context);
-      page = new FeedPage(feed, access, batch, context);
+      page = new FeedPage(feed, access, batch, headNumber, context);
       position = batch.endNumber();
     }
     JsonGenerator json = ChangeWriter.createGenerator(output);

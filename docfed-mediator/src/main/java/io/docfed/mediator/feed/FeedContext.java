@@ -5,6 +5,7 @@ import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.amendment.EarlierFederations;
+import io.docfed.mediator.amendment.PastVisibility;
 import io.docfed.mediator.live.LiveSources;
 import io.docfed.mediator.read.DocumentReaderFactory;
 import io.docfed.mediator.read.Projection;
@@ -35,7 +36,8 @@ public record FeedContext(
     CommitLog log,
     DocumentReaderFactory readers,
     LiveSources live,
-    EarlierFederations earlierFederations) {
+    EarlierFederations earlierFederations,
+    PastVisibility pastVisibility) {
   /** Returns whether a version of the definition renames, adds or removes data without commits. */
   public boolean changesDocuments(Commit.DefinitionChange change) {
     Federation before = earlierFederations.getVersion(change.version() - 1);
@@ -96,7 +98,7 @@ public record FeedContext(
 
   static Set<Field> listFilterFields(DocumentAccess access) {
     Set<Field> fields = new HashSet<>(Set.of(Schema.VERSION_FIELD));
-    Projection.collectFields(access.getRowFilter(), fields);
+    fields.addAll(access.getFilterFields());
     return fields;
   }
 }

@@ -3,6 +3,7 @@ package io.docfed.mediator.feed;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.Maps;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.mediator.amendment.ChangeWriter;
@@ -14,6 +15,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.planner.sql.DocumentAccess;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,9 +23,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a batch of commits that one user may see. */
+/**
+ * The part of a batch of commits that one user may see. As in a history, a version shows only if
+ * the row filter passes both then and now. A dropped document is tested in its last version.
+ */
 final class FeedPage {
   /** A bulk commit of more documents asks the reader to resynchronize. */
   private static final int MAX_LISTED_IDS = 10_000;
@@ -37,35 +44,58 @@ final class FeedPage {
     HIDE
   }
 
-  private record Entry(Commit.@Nullable Amendment amendment, Visibility visibility) {}
+  private record Entry(
+      Commit.@Nullable Amendment amendment, Visibility visibility, boolean removesDocument) {}
+
+  /** The last version of a document, up to and including a commit. */
+  private record LastVersion(long number, boolean isVisible) {}
 
   private final FeedContext feed;
   private final DocumentAccess access;
   private final CommitBatch batch;
   private final Map<Long, SortedMap<DocumentId, Entry>> entriesByNumber = new HashMap<>();
   private final Set<Long> resynchronizedNumbers = new HashSet<>();
+  private final Map<DocumentId, LastVersion> lastVersionsById = new HashMap<>();
 
   /** Makes all reads of the sources, so that writing the page needs only the log. */
-  FeedPage(FeedContext feed, DocumentAccess access, CommitBatch batch, QueryContext context) {
+  FeedPage(
+      FeedContext feed,
+      DocumentAccess access,
+      CommitBatch batch,
+      long headNumber,
+      QueryContext context) {
     this.feed = feed;
     this.access = access;
     this.batch = batch;
     Set<Field> filterFields = FeedContext.listFilterFields(access);
     PastReader reader = new PastReader(feed, filterFields, context);
-    if (batch.findBulkCommit() != null) {
-      addBulkCommit(reader, context.getDeadline());
-      return;
-    }
+    long firstSnapshot =
+        feed.pastVisibility().getFirstSnapshot(access.getFilterFields(), context.getDeadline());
     for (Commit commit : batch.commits()) {
-      if (commit instanceof Commit.DefinitionChange change && feed.changesDocuments(change)) {
+      if (commit.getNumber() == firstSnapshot
+          || (commit instanceof Commit.DefinitionChange change && feed.changesDocuments(change))) {
         resynchronizedNumbers.add(commit.getNumber());
       }
     }
-    List<Commit.Amendment> amendments = batch.listAmendments();
+    if (batch.findBulkCommit() == null) {
+      addAmendments(reader, filterFields, firstSnapshot);
+    } else if (batch.endNumber() > firstSnapshot) {
+      addBulkCommit(reader, context.getDeadline());
+    }
+    if (access.restrictsRows()) {
+      omitHiddenDocuments(reader, headNumber);
+    }
+  }
+
+  private void addAmendments(PastReader reader, Set<Field> filterFields, long firstSnapshot) {
+    List<Commit.Amendment> amendments =
+        batch.listAmendments().stream()
+            .filter(amendment -> amendment.getNumber() > firstSnapshot)
+            .toList();
     Set<DocumentId> undecidedIds = new HashSet<>();
     for (Commit.Amendment amendment : amendments) {
       if (!access.restrictsRows()) {
-        putEntry(amendment.documentId(), amendment, Visibility.CHANGES);
+        putEntry(amendment.documentId(), new Entry(amendment, Visibility.CHANGES, false));
       } else if (!tryDecideFromHeaders(amendment, filterFields)) {
         undecidedIds.add(amendment.documentId());
       }
@@ -85,7 +115,7 @@ final class FeedPage {
     } else if (access.restrictsRows()) {
       reader.visitBulkCommit(batch, ids, this::addChange);
     } else {
-      ids.forEach(id -> putEntry(id, null, Visibility.RELOAD));
+      ids.forEach(id -> putEntry(id, new Entry(null, Visibility.RELOAD, false)));
     }
   }
 
@@ -110,29 +140,79 @@ final class FeedPage {
       Commit.@Nullable Amendment amendment,
       DocumentState before,
       DocumentState after) {
+    boolean wasVisible = before.findVisible(access) != null;
+    boolean isVisible = after.findVisible(access) != null;
+    boolean isRemoved = after instanceof DocumentState.Absent;
+    if (!(isRemoved && before instanceof DocumentState.Absent)) {
+      lastVersionsById.merge(
+          id,
+          new LastVersion(getNumber(amendment), isRemoved ? wasVisible : isVisible),
+          BinaryOperator.maxBy(Comparator.comparingLong(LastVersion::number)));
+    }
     if (before instanceof DocumentState.Unknown || after instanceof DocumentState.Unknown) {
       resynchronizedNumbers.add(getNumber(amendment));
-      return;
-    }
-    boolean wasVisible = before instanceof PastDocument document && access.permits(document);
-    boolean isVisible = after instanceof PastDocument document && access.permits(document);
-    if (!wasVisible && !isVisible) {
-      return;
-    }
-    if (!isVisible && after instanceof PastDocument) {
-      putEntry(id, amendment, Visibility.HIDE);
-    } else if (amendment == null || (!wasVisible && before instanceof PastDocument)) {
-      putEntry(id, amendment, Visibility.RELOAD);
-    } else {
-      putEntry(id, amendment, Visibility.CHANGES);
+    } else if (wasVisible && !isVisible && !isRemoved) {
+      putEntry(id, new Entry(amendment, Visibility.HIDE, true));
+    } else if (wasVisible || isVisible) {
+      boolean needsReload = amendment == null || (!wasVisible && before instanceof PastDocument);
+      putEntry(
+          id,
+          new Entry(amendment, needsReload ? Visibility.RELOAD : Visibility.CHANGES, isRemoved));
     }
   }
 
-  private void putEntry(
-      DocumentId id, Commit.@Nullable Amendment amendment, Visibility visibility) {
+  /** Keeps only the entries that remove such a document from a copy, without their values. */
+  private void omitHiddenDocuments(PastReader reader, long headNumber) {
+    Set<DocumentId> ids = new TreeSet<>();
     entriesByNumber
-        .computeIfAbsent(getNumber(amendment), _ -> new TreeMap<>())
-        .put(id, new Entry(amendment, visibility));
+        .values()
+        .forEach(
+            entries ->
+                ids.addAll(
+                    Maps.filterValues(entries, entry -> entry.visibility() != Visibility.HIDE)
+                        .keySet()));
+    Set<DocumentId> hiddenIds = new HashSet<>();
+    Set<DocumentId> unknownIds = new HashSet<>();
+    if (batch.endNumber() >= headNumber) {
+      ids.stream()
+          .filter(id -> !requireNonNull(lastVersionsById.get(id)).isVisible())
+          .forEach(hiddenIds::add);
+    } else {
+      reader.visitLastVersions(
+          List.copyOf(ids),
+          headNumber,
+          (id, state) -> {
+            if (state.findVisible(access) == null) {
+              hiddenIds.add(id);
+            }
+            if (state instanceof DocumentState.Unknown) {
+              unknownIds.add(id);
+            }
+          });
+    }
+    entriesByNumber.forEach(
+        (number, entries) -> {
+          if (!Collections.disjoint(unknownIds, entries.keySet())) {
+            resynchronizedNumbers.add(number);
+          }
+          entries
+              .entrySet()
+              .removeIf(
+                  entry ->
+                      hiddenIds.contains(entry.getKey()) && !entry.getValue().removesDocument());
+          entries.replaceAll(
+              (id, entry) ->
+                  hiddenIds.contains(id)
+                      ? new Entry(entry.amendment(), Visibility.HIDE, true)
+                      : entry);
+        });
+    entriesByNumber.values().removeIf(Map::isEmpty);
+  }
+
+  private void putEntry(DocumentId id, Entry entry) {
+    entriesByNumber
+        .computeIfAbsent(getNumber(entry.amendment()), _ -> new TreeMap<>())
+        .put(id, entry);
   }
 
   private long getNumber(Commit.@Nullable Amendment amendment) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.QueryContext;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class PastReader {
   /** The most documents that are fetched together. Only the visited one is decoded. */
   private static final int BATCH_SIZE = 256;
+
+  /** Other owners may delete their rows of a document after its header. */
+  private static final int MAX_COMMITS_AFTER_DROP = 16;
 
   /** Receives one document before and after one commit. Both are valid only during the call. */
   public interface Visitor {
@@ -133,6 +138,39 @@ public final class PastReader {
         releaseOverlays();
       }
     }
+  }
+
+  /**
+   * Visits each document as it is at the snapshot or, if it has been dropped, as it was before
+   * that. It is absent if the log lacks that version.
+   */
+  void visitLastVersions(
+      List<DocumentId> allIds, long number, BiConsumer<DocumentId, DocumentState> visitor) {
+    for (List<DocumentId> ids : Lists.partition(allIds, BATCH_SIZE)) {
+      States states = new States(ids, number);
+      for (DocumentId id : ids) {
+        DocumentState state = states.takeState(id);
+        visitor.accept(
+            id, state instanceof DocumentState.Absent ? readDroppedVersion(id, number) : state);
+        releaseOverlays();
+      }
+    }
+  }
+
+  private DocumentState readDroppedVersion(DocumentId id, long number) {
+    for (Commit.Amendment commit :
+        feed.log().readHistory(id, number + 1, MAX_COMMITS_AFTER_DROP, context.getDeadline())) {
+      PastDocument header = PastDocument.readHeader(feed.federation(), commit, false);
+      if (commit.info().kind() == AmendmentInfo.Kind.DROP) {
+        // An owner's delete holds only that source's part of the header.
+        return !Rewinder.isCapturedDrop(commit) || header.hasOverlaidFields(fields)
+            ? header
+            : DocumentState.ABSENT;
+      } else if (header.hasOverlaidFields(List.of(Schema.VERSION_FIELD))) {
+        break;
+      }
+    }
+    return DocumentState.ABSENT;
   }
 
   DocumentState readState(DocumentId id, long number) {

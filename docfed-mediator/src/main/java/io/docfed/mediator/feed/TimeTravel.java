@@ -12,6 +12,7 @@ import io.docfed.model.ErrorCode;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.json.JsonNulls;
 import io.docfed.model.json.JsonSink;
 import io.docfed.model.json.JsonValues;
 import io.docfed.model.schema.DataType;
@@ -56,6 +57,9 @@ public final class TimeTravel {
     Set<Field> filterFields = FeedContext.listFilterFields(access);
     if (access.restrictsRows()) {
       var _ = queries.getDocument(id, null, user, context);
+      feed.pastVisibility()
+          .checkSnapshot(
+              access.getFilterFields(), snapshot, ErrorCode.FORBIDDEN, context.getDeadline());
     }
     context.recordSnapshot(snapshot);
     Set<Field> fields = new HashSet<>(filterFields);
@@ -66,11 +70,7 @@ public final class TimeTravel {
     Schema earlierSchema =
         requireNonNullElse(feed.earlierFederations().findAt(snapshot), feed.federation())
             .getSchema();
-    if (filterFields.stream().anyMatch(field -> !hasField(earlierSchema, field))) {
-      throw new DocfedException(
-          ErrorCode.FORBIDDEN,
-          "your row filter tests a field that was added after snapshot " + snapshot);
-    }
+
     long version = readVersion(document, snapshot, context.getDeadline());
     return sink ->
         new Writer(access, earlierSchema, sink, numbersAsStrings).writeDocument(document, version);
@@ -84,7 +84,8 @@ public final class TimeTravel {
           "document %s cannot be read as of snapshot %d: %s"
               .formatted(id, snapshot, cause.getMessage()));
     }
-    if (state instanceof PastDocument document && access.permits(document)) {
+    PastDocument document = state.findVisible(access);
+    if (document != null) {
       return document;
     }
     throw new DocfedException(
@@ -115,7 +116,8 @@ public final class TimeTravel {
       Schema schema = access.getSchema();
       ByteWriter output = sink.getBuffer();
       writeValue('{', schema.identityName(), schema.identityType(), document.id().getStoredValue());
-      for (Field field : listShownFields(schema.getHeader())) {
+      List<Field> headerFields = listShownFields(schema.getHeader());
+      for (Field field : headerFields) {
         writeValue(',', field.name(), field.type(), document.getHeaderValue(field));
       }
       for (Fragment collection : access.getVisibleCollections()) {
@@ -127,6 +129,7 @@ public final class TimeTravel {
         }
       }
       writeValue(',', Schema.VERSION_FIELD.name(), DataType.BIGINT, version);
+      JsonNulls.writeMember(output, JsonNulls.findNames(headerFields, document::getHeaderValue));
       output.writeByte('}');
     }
 
@@ -148,6 +151,7 @@ public final class TimeTravel {
               field.type(),
               row.get(field));
         }
+        JsonNulls.writeMember(output, JsonNulls.findNames(fields, row::get));
         output.writeByte('}');
         if (rows.hasNext()) {
           output.writeByte(',');

@@ -52,9 +52,13 @@ final class PageResult implements QueryResult {
   @Override
   public boolean next() {
     if (firstFailure != null) {
-      throw firstFailure;
+      throw query.getAccess().redactFailure(firstFailure);
     }
-    return context.getMeter().runMetered(this::advance);
+    try {
+      return context.getMeter().runMetered(this::advance);
+    } catch (DocfedException e) {
+      throw query.getAccess().redactFailure(e);
+    }
   }
 
   /** Computes the first row ahead of {@link #next}. Returns the failure that that will throw. */

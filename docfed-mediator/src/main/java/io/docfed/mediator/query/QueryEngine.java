@@ -121,6 +121,15 @@ public final class QueryEngine implements QueryService {
   public AssembledDocument getDocument(
       DocumentId id, @Nullable Long snapshot, Principal user, QueryContext context) {
     DocumentAccess access = plans.getAccess(user.policy());
+    try {
+      return readDocument(id, snapshot, access, context);
+    } catch (DocfedException e) {
+      throw access.redactFailure(e);
+    }
+  }
+
+  private AssembledDocument readDocument(
+      DocumentId id, @Nullable Long snapshot, DocumentAccess access, QueryContext context) {
     Schema schema = access.getSchema();
     DocumentReader reader =
         readers.open(
@@ -172,9 +181,15 @@ public final class QueryEngine implements QueryService {
       QueryContext context) {
     OperatorContext operators =
         new OperatorContext(context, spillSettings, original.allowPartial());
-    return operators
-        .getMeter()
-        .runMetered(() -> openPage(original, position, knownSnapshot, user, context, operators));
+    try {
+      return operators
+          .getMeter()
+          .runMetered(() -> openPage(original, position, knownSnapshot, user, context, operators));
+    } catch (DocfedException e) {
+      throw e.getCode() == ErrorCode.INVALID_QUERY
+          ? plans.getAccess(user.policy()).redactFailure(e)
+          : e;
+    }
   }
 
   private QueryResult openPage(

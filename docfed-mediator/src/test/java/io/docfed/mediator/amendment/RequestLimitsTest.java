@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.ByteSource;
+import io.docfed.commitlog.LogPosition;
 import io.docfed.mediator.access.Principal;
 import io.docfed.mediator.admission.TemporaryDiskBudget;
+import io.docfed.mediator.admission.Ticket;
 import io.docfed.mediator.io.SpooledOutput;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.model.Deadline;
@@ -20,6 +22,7 @@ import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -79,6 +82,36 @@ class RequestLimitsTest extends AmendmentFixture {
 
     assertError(ErrorCode.TIMEOUT, "cancelled", () -> writeHistory(cancelling, deadline));
     assertThat(cancelling.size()).isBetween(1, whole.size() / 2);
+  }
+
+  @Test
+  void pageOfTheFeedReservesATransactionsReasonOnce() {
+    List<byte[]> bodies =
+        IntStream.range(2, 202)
+            .mapToObj("{\"id\": %d, \"create\": {\"region\": \"N\", \"total\": 1}}"::formatted)
+            .map(body -> body.getBytes(StandardCharsets.UTF_8))
+            .toList();
+    Deadline deadline = Deadline.createUnlimited();
+    AmendmentOutcome outcome =
+        coordinator
+            .getTransactions()
+            .commitPlan(
+                TransactionPlan.createFixed("t", "r".repeat(10_000), bodies),
+                Principal.ADMINISTRATOR,
+                QueryContext.createUnlimited(deadline));
+    long number = ((AmendmentOutcome.Committed) outcome).number();
+
+    try (Ticket ticket = admission.createQueryTicket("ann")) {
+      coordinator
+          .createChangeWriter(
+              Principal.ADMINISTRATOR,
+              new ChangeFormat(0, 0, false),
+              new QueryContext(1, deadline, ticket))
+          .countPage(
+              log.readCommits(null, LogPosition.createUnverified(number - 1), deadline)
+                  .listAmendments());
+      assertThat(admission.getReservedBytes()).isBetween(1L, 256L << 10);
+    }
   }
 
   private void writeHistory(ByteArrayOutputStream output, Deadline deadline) throws IOException {

@@ -11,6 +11,7 @@ import io.docfed.commitlog.client.InMemoryCommitLogs;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.ClusterFiles;
 import io.docfed.mediator.amendment.EarlierFederations;
+import io.docfed.mediator.amendment.PastVisibility;
 import io.docfed.mediator.live.LiveSources;
 import io.docfed.mediator.read.DocumentReaderFactory;
 import io.docfed.model.catalog.Federation;
@@ -60,7 +61,8 @@ class FeedContextTest {
               log,
               Reflection.newProxy(DocumentReaderFactory.class, (_, _, _) -> null),
               new LiveSources(federation, emptyLog),
-              new EarlierFederations(log));
+              new EarlierFederations(log),
+              new PastVisibility(federation, log, new EarlierFederations(log)));
 
       assertThat(changes.subList(1, 4))
           .map(feed::changesDocuments)

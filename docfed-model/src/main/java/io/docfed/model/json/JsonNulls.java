@@ -3,9 +3,12 @@ package io.docfed.model.json;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Field;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,20 @@ public final class JsonNulls {
     List<String> result = names == null ? new ArrayList<>() : names;
     result.add(name);
     return result;
+  }
+
+  /**
+   * Returns the names of the fields whose stored value is JSON's null, or null if there is none.
+   */
+  public static @Nullable List<String> findNames(
+      List<Field> fields, Function<Field, @Nullable Object> values) {
+    List<String> names = null;
+    for (Field field : fields) {
+      if (field.type().equals(DataType.JSON) && VALUE.equals(values.apply(field))) {
+        names = addName(names, field.name());
+      }
+    }
+    return names;
   }
 
   /** Writes a comma and the member, unless names is null. */

@@ -2,6 +2,8 @@ package io.docfed.planner.sql;
 
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.SqlState;
+import io.docfed.model.StatementException;
 import io.docfed.model.Suggestions;
 import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.EvaluationContext;
@@ -114,6 +116,24 @@ public final class DocumentAccess {
       }
       throw e;
     }
+  }
+
+  /**
+   * Returns the error of a running query as the user may see it. Sources, views and the mediator
+   * all evaluate the row filter as a part of the query's own, so either may have caused the error.
+   */
+  public DocfedException redactFailure(DocfedException failure) {
+    SqlState state = StatementException.findSqlState(failure);
+    if (failure.getCode() != ErrorCode.INVALID_QUERY
+        || failure instanceof SqlException
+        || state == SqlState.DIVISION_BY_ZERO
+        || !SecurityBarrier.canFailOnValues(rowFilter)) {
+      return failure;
+    }
+    return new StatementException(
+        failure.getCode(),
+        state,
+        "the statement or your row filter has failed on a value, which is not shown because it may be hidden from you");
   }
 
   /** Returns whether a document's values have caused the failure of an expression. */

@@ -41,6 +41,16 @@ public final class SecurityBarrier {
     return constants;
   }
 
+  /** Returns whether some document's values can make the expression fail. */
+  static boolean canFailOnValues(Expression expression) {
+    return Expressions.contains(expression, SecurityBarrier::needsGuard);
+  }
+
+  private static boolean needsGuard(Expression node) {
+    return canFail(node)
+        && !Expressions.isConstant(node instanceof Like like ? like.pattern() : node);
+  }
+
   /** Returns whether the node itself, without its children, fails on some values. */
   private static boolean canFail(Expression node) {
     return switch (node) {
@@ -62,8 +72,7 @@ public final class SecurityBarrier {
   }
 
   private static Expression guard(Expression node, Expression rowFilter) {
-    Expression operand = node instanceof Like like ? like.pattern() : node;
-    return canFail(node) && !Expressions.isConstant(operand)
+    return needsGuard(node)
         ? Expressions.createConditional(rowFilter, node)
         : node.mapChildren(child -> guard(child, rowFilter));
   }

@@ -112,7 +112,8 @@ class FeedHistoryTest {
                       "orders", 9, Json.parse("{\"upsert\": {\"notes\": [{\"number\": 1}]}}"))
                   .requireSuccess());
       for (RecordedHistory history : histories) {
-        history.assertFeedReproducesEveryState(Map.of("lines", "number", "notes", "number"));
+        history.assertFeedReproducesEveryState(
+            Map.of("lines", "number", "notes", "number"), histories.getFirst());
         history.assertPastDocumentsAreExact(IDS, !history.equals(histories.getFirst()));
       }
     } finally {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -154,9 +155,20 @@ public final class RecordedHistory {
 
   /**
    * Applies the feed to a copy of the first state, which must pass through every recorded one. The
-   * feed may name only documents that the user could see before or after the commit.
+   * feed may name only documents that the user could see before or after the commit. Of a document
+   * whose last version is hidden, it may have nothing but a hide each time that it disappears.
+   *
+   * @param unrestricted has recorded each state just before this history
    */
-  public void assertFeedReproducesEveryState(Map<String, String> keysByCollection) {
+  public void assertFeedReproducesEveryState(
+      Map<String, String> keysByCollection, RecordedHistory unrestricted) {
+    Map<Long, Long> lastSnapshotsById = new HashMap<>();
+    unrestricted.documentsBySnapshot.forEach(
+        (snapshot, documents) ->
+            documents.keySet().forEach(id -> lastSnapshotsById.put(id, snapshot)));
+    Predicate<Long> isListed =
+        id ->
+            documentsBySnapshot.ceilingEntry(lastSnapshotsById.get(id)).getValue().containsKey(id);
     Map<Long, ObjectNode> copy =
         new HashMap<>(
             Maps.transformValues(
@@ -177,10 +189,23 @@ public final class RecordedHistory {
           while (!commits.isEmpty() && commits.getFirst().path("snapshot").asLong() <= snapshot) {
             JsonNode commit = commits.removeFirst();
             assertThat(commit.path("resynchronize").asBoolean()).as("%s", commit).isFalse();
-            commit
-                .path("documents")
-                .forEach(change -> applyChange(change, copy, documents, keysByCollection));
+            for (JsonNode change : commit.path("documents")) {
+              long id = change.path("id").asLong();
+              if (isListed.test(id)) {
+                applyChange(change, copy, documents, keysByCollection);
+              } else {
+                assertThat(change.path("operation").asText()).as("%s", change).isEqualTo("hide");
+                assertThat(copy.remove(id)).as("%s was visible", change).isNotNull();
+              }
+            }
           }
+          // The copy of a reader who was not behind has had the omitted versions.
+          documents.forEach(
+              (id, document) -> {
+                if (!isListed.test(id)) {
+                  copy.put(id, removeVersion(document));
+                }
+              });
           assertThat(copy)
               .as("the copy at %d", snapshot)
               .isEqualTo(Maps.transformValues(documents, RecordedHistory::removeVersion));

@@ -3,10 +3,12 @@ package io.docfed.systemtests.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.systemtests.feed.RecordedHistory;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.Polling;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -76,7 +78,7 @@ class LiveFeedTest {
                       Json.parse("{\"upsert\": {\"notes\": [{\"number\": 1, \"text\": \"a\"}]}}"))
                   .requireSuccess());
       for (RecordedHistory history : histories) {
-        history.assertFeedReproducesEveryState(Map.of("lines", "number"));
+        history.assertFeedReproducesEveryState(Map.of("lines", "number"), histories.getFirst());
         history.assertPastDocumentsAreExact(
             List.of(1001L, 1002L, 1500L), history.equals(histories.getLast()));
       }
@@ -87,6 +89,64 @@ class LiveFeedTest {
           .contains("owner has deleted its header");
     } finally {
       System.clearProperty(CLOCK_SPEED_PROPERTY);
+    }
+  }
+
+  @Test
+  void filterOnAnAddedFieldShowsNothingFromBeforeItsLoad() throws Exception {
+    OrderDatabases databases = OrderDatabases.start();
+    ObjectNode definition = databases.createFederation();
+    try (LiveCluster cluster = LiveCluster.start(databases, definition)) {
+      ApiClient client = cluster.getClient();
+      cluster.execute("north", "ALTER TABLE legacy.\"Orders\" ADD secrecy text");
+      cluster.execute(
+          "south",
+          "ALTER TABLE orders ADD secrecy text; UPDATE orders SET secrecy = 'high' WHERE order_id = 1001");
+      long first =
+          cluster
+              .awaitAnswer(LiveCluster.createCurrentQuery("SELECT * FROM orders"))
+              .requireSuccess()
+              .path("snapshot")
+              .asLong();
+      cluster.execute("south", "UPDATE orders SET remark = 'informant' WHERE order_id = 1001");
+      long earlier =
+          cluster
+              .awaitAnswer(LiveCluster.createCurrentQuery("SELECT * FROM orders"))
+              .requireSuccess()
+              .path("snapshot")
+              .asLong();
+      ObjectNode edited =
+          (ObjectNode)
+              Json.parse(definition.toString().replace("remark, tags", "remark, secrecy, tags"));
+      edited.withObject("/fields").put("secrecy", "VARCHAR?");
+      cluster.federation().applyDefinition(edited);
+      cluster.awaitAnswer(LiveCluster.createCurrentQuery("SELECT * FROM orders")).requireSuccess();
+      ApiClient clerk = client.createAnalyst("clerk", "secrecy IS NULL");
+      cluster.execute("south", "UPDATE orders SET remark = 'later' WHERE order_id = 1002");
+      long later =
+          cluster
+              .awaitAnswer(LiveCluster.createCurrentQuery("SELECT * FROM orders"))
+              .requireSuccess()
+              .path("snapshot")
+              .asLong();
+
+      clerk
+          .sendQuery(ApiClient.createQuery("SELECT * FROM orders").put("snapshot", earlier))
+          .requireError(410, "SNAPSHOT_EXPIRED");
+      clerk
+          .sendGet("/v1/documents/orders/1001?snapshot=" + earlier)
+          .requireError(410, "SNAPSHOT_EXPIRED");
+      clerk
+          .sendGet("/v1/documents/orders/1002/as-of?snapshot=" + earlier)
+          .requireError(403, "FORBIDDEN");
+      clerk.sendGet("/v1/documents/orders/1002/as-of?snapshot=" + later).requireSuccess();
+      List<String> ids = new ArrayList<>();
+      for (long position = first; position < later; ) {
+        JsonNode page = clerk.sendGet("/v1/changes?after=" + position).requireSuccess();
+        ids.addAll(page.findValuesAsText("id"));
+        position = page.path("next_after").asLong();
+      }
+      assertThat(ids).containsExactly("1002");
     }
   }
 
