@@ -72,7 +72,7 @@ public final class JsonbValue {
 
   /** Like {@link #parse}, for the value that starts at the parser's current token. */
   public static JsonbValue read(JsonParser parser) throws IOException {
-    return formatEagerly(readNode(parser, 0));
+    return formatEagerly(new TreeReader(parser).readNode(0));
   }
 
   /** Enforces the limit on the text's length. */
@@ -83,7 +83,7 @@ public final class JsonbValue {
   private static Object parseTree(String text) {
     try (JsonParser parser = FACTORY.createParser(text)) {
       parser.nextToken();
-      Object root = readNode(parser, 0);
+      Object root = new TreeReader(parser).readNode(0);
       if (parser.nextToken() != null) {
         throw new IllegalArgumentException("has more than one JSON value");
       }
@@ -95,32 +95,64 @@ public final class JsonbValue {
     }
   }
 
-  private static Object readNode(JsonParser parser, int depth) throws IOException {
-    if (depth > MAX_DEPTH) {
-      throw new IllegalArgumentException("is nested more than " + MAX_DEPTH + " levels deep");
+  /** Fails as soon as the text must be too long, since a tree takes many times its bytes. */
+  private static final class TreeReader {
+    private final JsonParser parser;
+
+    /** A lower bound of the text's length, unless keys repeat. */
+    private long minLength;
+
+    TreeReader(JsonParser parser) {
+      this.parser = parser;
     }
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> {
-        SortedMap<String, Object> members = createObjectNode();
-        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-          parser.nextToken();
-          members.put(checkString(key), readNode(parser, depth + 1));
-        }
-        yield members;
+
+    Object readNode(int depth) throws IOException {
+      if (depth > MAX_DEPTH) {
+        throw new IllegalArgumentException("is nested more than " + MAX_DEPTH + " levels deep");
       }
-      case START_ARRAY -> {
-        List<Object> elements = new ArrayList<>();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(readNode(parser, depth + 1));
+      return switch (parser.currentToken()) {
+        case START_OBJECT -> {
+          SortedMap<String, Object> members = createObjectNode();
+          for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+            addLength(key.length() + "\"\": , ".length());
+            parser.nextToken();
+            members.put(checkString(key), readNode(depth + 1));
+          }
+          yield members;
         }
-        yield elements;
-      }
-      case VALUE_STRING -> checkString(parser.getText());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> checkNumber(parser.getDecimalValue());
-      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
-      case VALUE_NULL -> Null.INSTANCE;
-      case null, default -> throw new IllegalArgumentException("is not valid JSON");
-    };
+        case START_ARRAY -> {
+          List<Object> elements = new ArrayList<>();
+          while (parser.nextToken() != JsonToken.END_ARRAY) {
+            addLength(", ".length());
+            elements.add(readNode(depth + 1));
+          }
+          yield elements;
+        }
+        case VALUE_STRING -> {
+          addLength(parser.getTextLength());
+          yield checkString(parser.getText());
+        }
+        case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+          BigDecimal number = checkNumber(parser.getDecimalValue());
+          addLength(number.precision());
+          yield number;
+        }
+        case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
+        case VALUE_NULL -> Null.INSTANCE;
+        case null, default -> throw new IllegalArgumentException("is not valid JSON");
+      };
+    }
+
+    private void addLength(int length) {
+      minLength += length;
+      checkLength(minLength);
+    }
+  }
+
+  private static void checkLength(long length) {
+    if (length > Values.MAX_STRING_BYTES) {
+      throw new IllegalArgumentException("exceeds " + Values.MAX_STRING_BYTES + " bytes");
+    }
   }
 
   private static String checkString(String text) {
@@ -191,9 +223,7 @@ public final class JsonbValue {
       default -> output.append("null");
     }
     // Exponents can make the text much longer than the input.
-    if (output.length() > Values.MAX_STRING_BYTES) {
-      throw new IllegalArgumentException("exceeds " + Values.MAX_STRING_BYTES + " bytes");
-    }
+    checkLength(output.length());
   }
 
   /** Unlike Jackson, PostgreSQL writes hexadecimal digits in lower case. */

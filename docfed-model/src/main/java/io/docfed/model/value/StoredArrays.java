@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * IllegalArgumentException, whose message continues a sentence about it.
  */
 public final class StoredArrays {
+  /** Each element takes at least a digit and a comma. */
+  private static final int MAX_ELEMENT_COUNT = Values.MAX_STRING_BYTES / 2;
+
+  /** An element's spelling may be longer than its stored text, as 1.000000 is. */
+  private static final int MAX_INPUT_LENGTH = 16 * Values.MAX_STRING_BYTES;
+
   private StoredArrays() {}
 
   /** Returns the stored array of the elements' stored values, which the converter gives. */
@@ -32,7 +38,7 @@ public final class StoredArrays {
     ByteWriter output = new ByteWriter();
     write(output, arrayType.elementType(), convertAll(elements, converter), false);
     if (output.size() > Values.MAX_STRING_BYTES) {
-      throw new IllegalArgumentException("exceeds " + Values.MAX_STRING_BYTES + " bytes as JSON");
+      throw createLengthError();
     }
     return new String(output.getArray(), 0, output.size(), StandardCharsets.UTF_8);
   }
@@ -100,6 +106,7 @@ public final class StoredArrays {
       throw createSyntaxError(null);
     }
     List<@Nullable String> elements = new ArrayList<>();
+    long inputLength = 0;
     for (JsonToken token = parser.nextToken();
         token != JsonToken.END_ARRAY;
         token = parser.nextToken()) {
@@ -108,9 +115,17 @@ public final class StoredArrays {
             "has an element at index %d that is not of type %s"
                 .formatted(elements.size(), elementType));
       }
+      inputLength += parser.getTextLength();
+      if (elements.size() >= MAX_ELEMENT_COUNT || inputLength > MAX_INPUT_LENGTH) {
+        throw createLengthError();
+      }
       elements.add(token == JsonToken.VALUE_NULL ? null : parser.getText());
     }
     return elements;
+  }
+
+  private static IllegalArgumentException createLengthError() {
+    return new IllegalArgumentException("exceeds " + Values.MAX_STRING_BYTES + " bytes as JSON");
   }
 
   private static IllegalArgumentException createSyntaxError(@Nullable Exception cause) {

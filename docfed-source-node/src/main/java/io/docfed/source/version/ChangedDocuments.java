@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,8 +109,8 @@ final class ChangedDocuments {
     return revisionsById.containsKey(id) || pending.changesById().containsKey(id);
   }
 
-  List<RowChange> readRows(Revision revision) {
-    return history.readRows(revision, snapshot);
+  Iterable<RowChange> readRows(Revision revision, Predicate<KeySpan> isRelevant) {
+    return history.readRows(revision, snapshot, isRelevant);
   }
 
   /**
@@ -141,7 +142,8 @@ final class ChangedDocuments {
     return !revision.written
         || revision.importPosition > snapshot
         || ((revision.changeMask & searchMask) != 0
-            && affects(readRows(revision), atoms, orderField, prefilter));
+            && affects(
+                readRows(revision, span -> mayAffect(span, atoms)), atoms, orderField, prefilter));
   }
 
   private static boolean affects(
@@ -153,8 +155,15 @@ final class ChangedDocuments {
     return rows == null || affects(rows, atoms, orderField, prefilter);
   }
 
+  /** Only the header has the order's field and those of a prefilter. */
+  private static boolean mayAffect(KeySpan span, List<Atom> atoms) {
+    return atoms.isEmpty()
+        || span.fragmentIndex() == Schema.HEADER_INDEX
+        || atoms.stream().anyMatch(atom -> atom.fragment().index() == span.fragmentIndex());
+  }
+
   private static boolean affects(
-      List<RowChange> rows,
+      Iterable<RowChange> rows,
       List<Atom> atoms,
       @Nullable Field orderField,
       @Nullable HeaderPrefilter prefilter) {

@@ -14,6 +14,7 @@ import io.docfed.model.memory.HeapShare;
 import io.docfed.model.memory.MemoryPool;
 import io.docfed.source.store.HeapBudget;
 import io.docfed.source.store.StoreWriter;
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -255,25 +257,52 @@ final class History {
     return true;
   }
 
-  /** Returns the rows of a revision after {@code snapshot}. */
-  List<RowChange> readRows(Revision revision, long snapshot) {
+  /**
+   * Returns the rows of a revision after {@code snapshot}. Those of a large one may be omitted
+   * unless their span is relevant.
+   */
+  Iterable<RowChange> readRows(Revision revision, long snapshot, Predicate<KeySpan> isRelevant) {
     DocumentChange change = revision.change;
+    if (change != null) {
+      return change.rows();
+    } else if (revision.keySpans == null) {
+      return DocumentChange.read(openChange(revision, snapshot)).rows();
+    }
+    ByteReader input;
+    // A transaction's change is one record of up to 16 MiB, which readers must not each load.
+    synchronized (revision) {
+      SegmentedChange segmented = revision.segmented == null ? null : revision.segmented.get();
+      if (segmented != null) {
+        return segmented.readRows(isRelevant);
+      }
+      input = openChange(revision, snapshot);
+      if (input.getRemaining() > 2 * SegmentedChange.SEGMENT_BYTES) {
+        segmented = new SegmentedChange(input);
+        revision.segmented = new SoftReference<>(segmented);
+        return segmented.readRows(isRelevant);
+      }
+    }
+    return DocumentChange.read(input).rows();
+  }
+
+  /** Returns a reader at the start of the revision's encoded change. */
+  private ByteReader openChange(Revision revision, long snapshot) {
     byte[] encoded = revision.encoded;
-    if (encoded != null) {
-      change = decodeChange(encoded);
-    } else if (change == null) {
+    if (encoded == null) {
       List<byte[]> stored = new ArrayList<>(1);
       store.scanJournal(
           Objects.requireNonNullElse(
               revision.imageKey, formatKey(revision.position, revision.partIndex)),
           (_, value) -> stored.add(value));
       checkReadable(snapshot);
-      change =
-          revision.imageKey == null
-              ? decodeChange(stored.getFirst())
-              : DocumentChange.read(new ByteReader(stored.getFirst()));
+      encoded = stored.getFirst();
     }
-    return change.rows();
+    ByteReader input = new ByteReader(encoded);
+    // The position, the part index and the import position precede it, except in a staged image.
+    for (int index = 0; revision.imageKey == null && index < 3; index++) {
+      var _ = input.readVarLong();
+    }
+    return input;
   }
 
   private void publish(Revision revision) {
@@ -352,15 +381,6 @@ final class History {
         ? new Revision(position, partIndex, importPosition, change)
         : new Revision(
             position, partIndex, importPosition, change.id(), StagedImage.read(input), null);
-  }
-
-  private static DocumentChange decodeChange(byte[] encoded) {
-    ByteReader input = new ByteReader(encoded);
-    // The position, the part index and the import position precede it.
-    for (int index = 0; index < 3; index++) {
-      var _ = input.readVarLong();
-    }
-    return DocumentChange.read(input);
   }
 
   private void writeState(Map<String, byte[]> journalPuts) {

@@ -42,7 +42,7 @@ record KeySpan(int fragmentIndex, Object minKey, Object maxKey) {
     return List.copyOf(spansByFragmentIndex.values());
   }
 
-  private static KeySpan createRowSpan(RowChange row) {
+  static KeySpan createRowSpan(RowChange row) {
     Object key = PatchedRows.getKey(row);
     return new KeySpan(row.fragmentIndex(), key, key);
   }

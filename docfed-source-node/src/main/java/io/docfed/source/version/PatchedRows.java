@@ -186,11 +186,7 @@ final class PatchedRows extends AbstractIterator<Row> {
       return;
     }
     revision.keySpans.stream()
-        .filter(
-            span ->
-                span.fragmentIndex() == projection.getFragment().index()
-                    && !isBeforeWindow(span.maxKey())
-                    && !isAfterWindow(span.minKey()))
+        .filter(this::overlapsWindow)
         .map(KeySpan::minKey)
         .min(Values::compare)
         .ifPresent(key -> revisions.add(new IndexedRevision(revisions.size(), revision, key)));
@@ -211,7 +207,7 @@ final class PatchedRows extends AbstractIterator<Row> {
         break;
       }
       options.deadline().check();
-      for (RowChange change : changed.readRows(indexed.revision())) {
+      for (RowChange change : changed.readRows(indexed.revision(), this::overlapsWindow)) {
         if (change.fragmentIndex() != projection.getFragment().index()) {
           continue;
         }
@@ -239,6 +235,12 @@ final class PatchedRows extends AbstractIterator<Row> {
     return before != null && projection.atom().matches(before)
         ? new BeforeImage(revisionIndex, before, before.estimateBytes())
         : new BeforeImage(revisionIndex, null, SqlValues.estimateBytes(key));
+  }
+
+  private boolean overlapsWindow(KeySpan span) {
+    return span.fragmentIndex() == projection.getFragment().index()
+        && !isBeforeWindow(span.maxKey())
+        && !isAfterWindow(span.minKey());
   }
 
   private boolean isInWindow(Object key) {

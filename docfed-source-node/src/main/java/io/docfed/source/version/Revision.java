@@ -4,6 +4,7 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ final class Revision {
 
   /** The journal record, while the heap has room for it. */
   volatile byte @Nullable [] encoded;
+
+  /** Set once a large record has been read. Guarded by this revision. */
+  @Nullable SoftReference<SegmentedChange> segmented;
 
   volatile @Nullable Revision previous;
 

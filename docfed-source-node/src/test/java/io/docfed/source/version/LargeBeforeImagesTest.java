@@ -9,6 +9,7 @@ import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
+import io.docfed.model.memory.MemoryPool;
 import io.docfed.model.subquery.Atom;
 import io.docfed.model.subquery.FetchResult;
 import io.docfed.model.subquery.FieldFilter;
@@ -17,10 +18,12 @@ import io.docfed.model.subquery.Subquery;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
 import io.docfed.source.store.BulkLoad;
+import io.docfed.source.store.HeapBudget;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.testing.MemoryStore;
 import io.docfed.source.testing.Orders;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +90,36 @@ class LargeBeforeImagesTest {
             Deadline.createUnlimited());
     assertThat(result.readRows(0, 0, ALL_ITEMS)).containsExactly(modelItems.get(300L));
     assertThat(partReadCount).hasValueLessThan(parts.size() / 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneLargeChangeIsLoadedOnceForAllWindowsAndReads(boolean isDescending) {
+    LongStream.range(0, 40_000)
+        .forEach(key -> modelItems.put(key, Row.of(key, "x".repeat(20), key)));
+    importModel();
+    List<RowChange> deletes =
+        modelItems.values().stream().map(item -> new RowChange(1, item, null)).toList();
+    versions.apply(2, List.of(new DocumentChange(ID, isDescending ? deletes.reversed() : deletes)));
+    // The record must be only in the journal, like one that exceeds the resident bytes.
+    versions =
+        new VersionedStore(
+            SOURCE, store, new History(store, true, new HeapBudget(MemoryPool.createRoot(1))));
+    AtomicInteger recordReadCount = new AtomicInteger();
+    store.journalScanHook = recordReadCount::incrementAndGet;
+
+    for (Long afterKey : Arrays.asList(null, 0L, 19_999L)) {
+      FetchResult result =
+          versions.execute(
+              new Subquery.Fetch(IdList.of(ID), List.of(ALL_ITEMS), afterKey, 16 << 20),
+              1,
+              Deadline.createUnlimited());
+      assertThat(result.readRows(0, 0, ALL_ITEMS))
+          .isEqualTo(List.copyOf(modelItems.tailMap(afterKey == null ? 0 : afterKey + 1).values()));
+    }
+
+    // The collector may clear the shared copy.
+    assertThat(recordReadCount).hasValueBetween(1, 4);
   }
 
   @Test
