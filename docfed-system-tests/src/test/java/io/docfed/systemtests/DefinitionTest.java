@@ -13,8 +13,10 @@ import io.docfed.systemtests.fixture.ClusterFile;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -143,6 +145,33 @@ class DefinitionTest {
       WritableFederationTest.execute(connection, "SET amendment_id = 'r'");
       WritableFederationTest.assertRefused(connection, returning, "40003", "'r' has committed");
       WritableFederationTest.assertRefused(connection, sql, "23505", "different body");
+    }
+  }
+
+  @Test
+  void preparedWriteConvertsValuesToTheActiveTypes() throws Exception {
+    ObjectNode file = parseEdited();
+    file.withObject("/fields").put("duty", "DECIMAL(8,2)?").put("rates", "DECIMAL(6,2)[]?");
+    federation = LocalFederation.start(file, List.of(Json.parse(ORDER)), 1);
+    String address = federation.getClusterFile().getNodes("mediator").getFirst().formatAddress(2);
+    String url = "jdbc:postgresql://" + address + "/docfed?prepareThreshold=1";
+    try (Connection connection =
+            DriverManager.getConnection(url, "any", federation.getClient(0).token());
+        PreparedStatement update =
+            connection.prepareStatement("UPDATE orders SET duty = ?, rates = ARRAY[1.5, 2]")) {
+      update.setBigDecimal(1, new BigDecimal("1.2345"));
+      assertThat(update.executeUpdate()).isEqualTo(1);
+      file.withObject("/fields").remove("duty");
+      federation.applyDefinition(file);
+      file.withObject("/fields").put("duty", "DECIMAL(10,4)?");
+      federation.applyDefinition(file);
+
+      assertThat(update.executeUpdate()).isEqualTo(1);
+
+      assertThat(
+              WritableFederationTest.query(
+                  connection, "SELECT duty || ' ' || rates::text FROM orders"))
+          .containsExactly("1.2345 {1.50,2.00}");
     }
   }
 

@@ -1,6 +1,7 @@
 package io.docfed.server.postgres;
 
 import io.docfed.model.DocfedException;
+import io.docfed.model.schema.Schema;
 import io.docfed.server.postgres.catalog.CatalogQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,18 @@ sealed interface Command {
   /** An INSERT, an UPDATE or a DELETE. */
   record Write(String sql) implements Command {}
 
-  /** A {@link Write} whose queries have been analyzed. */
+  /**
+   * A {@link Write} whose queries have been analyzed.
+   *
+   * @param schema the one whose names and types the queries have
+   * @param declaredOids the parameter types that the client has sent
+   */
   record PreparedWrite(
-      WriteStatement statement, PreparedStatement rows, @Nullable PreparedStatement returning)
+      WriteStatement statement,
+      PreparedStatement rows,
+      @Nullable PreparedStatement returning,
+      Schema schema,
+      List<Integer> declaredOids)
       implements Command {}
 
   /** The query of a write that the active definition or the user's policy refuses. */

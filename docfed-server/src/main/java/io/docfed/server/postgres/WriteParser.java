@@ -235,7 +235,11 @@ final class WriteParser {
 
   private static String formatType(DataType type) {
     if (type.isArray()) {
-      return formatType(type.elementType()) + "[]";
+      // No cast takes a modifier of an element type, so the amendment checks the digits.
+      return (type.elementType().kind() == DataType.Kind.DECIMAL
+              ? "numeric"
+              : formatType(type.elementType()))
+          + "[]";
     }
     return type.equals(DataType.JSON)
         ? "jsonb"

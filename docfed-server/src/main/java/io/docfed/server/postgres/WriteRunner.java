@@ -16,6 +16,7 @@ import io.docfed.model.expression.SqlValueCodec;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Schema;
 import io.docfed.planner.sql.SqlException;
 import io.docfed.server.request.ActiveRequest;
 import io.docfed.server.request.Client;
@@ -24,12 +25,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares and commits the write statements of one session. Each is a transaction of its own. */
 final class WriteRunner {
+  private static final Set<PostgresType> INTEGER_TYPES =
+      Set.of(PostgresType.INT2, PostgresType.INT4, PostgresType.INT8);
+
   /** What a statement has changed. The portal is null without RETURNING. */
   record Outcome(String amendmentId, String tag, @Nullable Portal returning) {}
 
@@ -95,7 +101,7 @@ final class WriteRunner {
    * The statement may have committed under an earlier definition. It can be compared with that
    * commit if its parameters can be decoded without an analysis.
    */
-  private static PreparedStatement prepareRepetition(
+  private PreparedStatement prepareRepetition(
       String sql, List<Integer> typeOids, String amendmentId, DocfedException error) {
     WriteStatement statement = WriteParser.parseWithoutQueries(sql);
     List<PostgresType> types =
@@ -114,12 +120,17 @@ final class WriteRunner {
     PreparedStatement rows =
         new PreparedStatement(new Command.Refused(error), sql.length(), List.of(), List.of(), null);
     return new PreparedStatement(
-        new Command.PreparedWrite(statement, rows, null), sql.length(), types, List.of(), null);
+        new Command.PreparedWrite(statement, rows, null, protocol.schema.get(), typeOids),
+        sql.length(),
+        types,
+        List.of(),
+        null);
   }
 
   private PreparedStatement analyzeStatement(
       String sql, List<Integer> typeOids, Principal user, long timeoutMillis) {
-    WriteStatement statement = WriteParser.parse(sql, protocol.schema.get());
+    Schema schema = protocol.schema.get();
+    WriteStatement statement = WriteParser.parse(sql, schema);
     List<Integer> oids = new ArrayList<>(typeOids);
     oids.addAll(Collections.nCopies(Math.max(0, statement.parameterCount() - oids.size()), 0));
     if (oids.size() > statement.parameterCount()) {
@@ -146,7 +157,7 @@ final class WriteRunner {
         checkReturning(returning, user);
       }
       return new PreparedStatement(
-          new Command.PreparedWrite(statement, rows, returning),
+          new Command.PreparedWrite(statement, rows, returning, schema, typeOids),
           sql.length() + rows.sizeBytes() + (returning == null ? 0 : returning.sizeBytes()),
           returning == null
               ? rows.wireTypes()
@@ -175,6 +186,37 @@ final class WriteRunner {
     }
   }
 
+  /**
+   * Returns the write under the active schema, whose casts may differ. The parameters have already
+   * been decoded, which may have rounded them unless they are integers.
+   */
+  @SuppressWarnings("ReferenceEquality") // Each version of the definition has one instance.
+  private Command.PreparedWrite updateWrite(
+      Portal portal, Command.PreparedWrite write, Principal user) {
+    if (write.schema() == protocol.schema.get()) {
+      return write;
+    }
+    List<PostgresType> wireTypes = portal.statement.wireTypes();
+    List<Integer> oids = new ArrayList<>();
+    for (int index = 0; index < wireTypes.size(); index++) {
+      PostgresType type = wireTypes.get(index);
+      boolean isDeclared = index < write.declaredOids().size();
+      oids.add(
+          INTEGER_TYPES.contains(type)
+              ? type.getOid()
+              : isDeclared ? write.declaredOids().get(index) : 0);
+    }
+    PreparedStatement current =
+        analyzeStatement(write.statement().sql(), oids, user, portal.settings.getTimeoutMillis());
+    if (!current.wireTypes().equals(wireTypes)
+        || !Objects.equals(current.columns(), portal.statement.columns())) {
+      throw new DocfedException(
+          ErrorCode.UNSUPPORTED_QUERY,
+          "cached plan must not change result type or parameter types; prepare the statement again");
+    }
+    return (Command.PreparedWrite) current.command();
+  }
+
   /** The aliases of a derived table may be fewer than its columns, which would drop the others. */
   private static void checkColumnCount(PreparedStatement input, PreparedStatement rows) {
     int valueCount = requireNonNull(input.columns()).size();
@@ -197,6 +239,7 @@ final class WriteRunner {
     auditedValues.addFirst(amendmentId);
     request.describe(write.statement().sql(), auditedValues);
     runningRequest = request;
+    AtomicReference<Command.PreparedWrite> current = new AtomicReference<>(write);
     long number;
     try {
       checkWritable(settings, user);
@@ -209,7 +252,8 @@ final class WriteRunner {
               encodeStatement(write.statement(), portal),
               snapshot -> {
                 request.getTicket().suspend();
-                List<byte[]> amendments = readAmendments(portal, write, snapshot, user);
+                current.set(updateWrite(portal, current.get(), user));
+                List<byte[]> amendments = readAmendments(portal, current.get(), snapshot, user);
                 request.getTicket().resume(deadline);
                 if (!authenticator.get().equals(user)) {
                   throw new DocfedException(
@@ -229,7 +273,7 @@ final class WriteRunner {
     }
     transaction.recordWrite(number != 0);
     try {
-      return describeCommit(portal, write, amendmentId, number);
+      return describeCommit(portal, current.get(), amendmentId, number);
     } catch (DocfedException e) {
       throw reportFailureAfterCommit(portal, amendmentId, e);
     }
