@@ -51,6 +51,11 @@ final class ChangedRows {
     return changed;
   }
 
+  /** Returns null if anything may have changed. */
+  @Nullable Set<Field> findFields() {
+    return rows == null ? null : fields;
+  }
+
   boolean changesAny(Set<Field> readFields) {
     return rows == null || !Collections.disjoint(readFields, fields);
   }

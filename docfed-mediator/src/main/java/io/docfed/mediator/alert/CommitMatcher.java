@@ -35,6 +35,7 @@ import io.docfed.model.value.DocumentData;
 import io.docfed.planner.sql.DocumentAccess;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -173,6 +174,10 @@ public final class CommitMatcher implements SearchMatcher {
   private final class Commits implements Batch {
     private final CommitBatch batch;
     private final Deadline lifetime;
+
+    /** The fields that are read of the changed documents. */
+    private Set<Field> knownFields = index.getReadFields();
+
     private final Set<String> resynchronizedSearchIds = new HashSet<>();
     private final Map<Set<Field>, Long> firstSnapshotsByFilterFields = new HashMap<>();
 
@@ -200,16 +205,14 @@ public final class CommitMatcher implements SearchMatcher {
       Runnable canceller = deadline::cancel;
       lifetime.addCancelListener(canceller);
       try {
-        visitChanges(
-            new PastReader(feed, index.getReadFields(), QueryContext.createUnlimited(deadline)),
-            sink,
-            deadline);
+        visitChanges(sink, deadline);
       } finally {
         lifetime.removeCancelListener(canceller);
       }
     }
 
-    private void visitChanges(PastReader reader, Sink sink, Deadline deadline) {
+    private void visitChanges(Sink sink, Deadline deadline) {
+      QueryContext context = QueryContext.createUnlimited(deadline);
       Commit bulk = batch.findBulkCommit();
       if (bulk != null) {
         List<DocumentId> ids = batch.listBulkIds(feed.log(), MAX_BULK_DOCUMENTS, deadline);
@@ -217,15 +220,16 @@ public final class CommitMatcher implements SearchMatcher {
           sink.requireResynchronization(
               "a source has been rebaselined, or many documents have changed at once");
         } else {
-          reader.visitBulkCommit(
-              batch,
-              ids,
-              (id, _, before, after) ->
-                  evaluateChange(
-                      new Change(id, bulk.getNumber(), bulk.time(), ChangedRows.ALL),
-                      before,
-                      after,
-                      sink));
+          new PastReader(feed, knownFields, context)
+              .visitBulkCommit(
+                  batch,
+                  ids,
+                  (id, _, before, after) ->
+                      evaluateChange(
+                          new Change(id, bulk.getNumber(), bulk.time(), ChangedRows.ALL),
+                          before,
+                          after,
+                          sink));
         }
         return;
       }
@@ -235,24 +239,37 @@ public final class CommitMatcher implements SearchMatcher {
         }
       }
       Schema schema = feed.federation().getSchema();
-      // The rows are decoded twice, because those of a whole batch may not fit the heap.
-      reader.visitAmendments(
-          batch,
-          batch.listAmendments().stream()
-              .filter(
-                  amendment ->
-                      ChangedRows.read(schema, amendment).changesAny(index.getReadFields()))
-              .toList(),
-          (id, amendment, before, after) ->
-              evaluateChange(
-                  new Change(
-                      id,
-                      requireNonNull(amendment).getNumber(),
-                      amendment.time(),
-                      ChangedRows.read(schema, amendment)),
-                  before,
-                  after,
-                  sink));
+      List<Commit.Amendment> relevant = new ArrayList<>();
+      Set<Field> changedFields = new HashSet<>();
+      boolean mayChangeAll = false;
+      for (Commit.Amendment amendment : batch.listAmendments()) {
+        // The rows are decoded again later, because those of a whole batch may not fit the heap.
+        ChangedRows rows = ChangedRows.read(schema, amendment);
+        Set<Field> fields = rows.findFields();
+        if (rows.changesAny(index.getReadFields())) {
+          relevant.add(amendment);
+          mayChangeAll |= fields == null;
+          changedFields.addAll(fields == null ? Set.of() : fields);
+        }
+      }
+      if (!mayChangeAll) {
+        // The sources of the other searches need not be reachable.
+        knownFields = index.listAffectedReadFields(changedFields);
+      }
+      new PastReader(feed, knownFields, context)
+          .visitAmendments(
+              batch,
+              relevant,
+              (id, amendment, before, after) ->
+                  evaluateChange(
+                      new Change(
+                          id,
+                          requireNonNull(amendment).getNumber(),
+                          amendment.time(),
+                          ChangedRows.read(schema, amendment)),
+                      before,
+                      after,
+                      sink));
     }
 
     private void evaluateChange(
@@ -268,7 +285,7 @@ public final class CommitMatcher implements SearchMatcher {
               .map(DocumentData.class::cast)
               .toList();
       budget.startChange();
-      for (SearchIndex.Entry entry : index.findCandidates(versions, change.rows())) {
+      for (SearchIndex.Entry entry : index.findCandidates(versions, knownFields, change.rows())) {
         long firstSnapshot =
             firstSnapshotsByFilterFields.computeIfAbsent(
                 entry.access.getFilterFields(),

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.docfed.mediator.access.AccessPolicy;
 import io.docfed.mediator.query.FilterCompiler;
 import io.docfed.mediator.read.Projection;
@@ -19,6 +20,7 @@ import io.docfed.model.value.DocumentData;
 import io.docfed.planner.rewrite.Condition;
 import io.docfed.planner.sql.DocumentAccess;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -86,6 +88,7 @@ final class SearchIndex {
   private final Set<Entry> largeEntries = new HashSet<>();
   private final Multiset<Field> termFields = HashMultiset.create();
   private final Multiset<Field> readFields = HashMultiset.create();
+  private final Multiset<Set<Field>> fieldSets = HashMultiset.create();
 
   SearchIndex(Federation federation) {
     this.federation = federation;
@@ -100,6 +103,15 @@ final class SearchIndex {
     return readFields.elementSet();
   }
 
+  /** Returns the fields of the searches that read one of changedFields. */
+  Set<Field> listAffectedReadFields(Set<Field> changedFields) {
+    Set<Field> affected = new HashSet<>();
+    fieldSets.elementSet().stream()
+        .filter(fields -> !Collections.disjoint(fields, changedFields))
+        .forEach(affected::addAll);
+    return affected;
+  }
+
   /** Of several equalities, chooses the one under whose values the fewest searches are filed. */
   void addSearch(SavedSearch search, AccessPolicy policy, CompiledSearch compiled) {
     Entry entry = new Entry(search, policy, compiled.filter());
@@ -110,6 +122,7 @@ final class SearchIndex {
     terms.forEach(term -> Optional.ofNullable(term.field()).ifPresent(entry.termFields::add));
     entriesById.put(search.id(), entry);
     readFields.addAll(entry.fields);
+    fieldSets.add(entry.fields);
     termFields.addAll(entry.termFields);
     if (compiled.byteCount() + (long) BYTES_PER_TERM * terms.size() > MAX_SMALL_SEARCH_BYTES) {
       entry.termHashes = terms.stream().mapToInt(Term::hashCode).sorted().toArray();
@@ -174,6 +187,7 @@ final class SearchIndex {
       return;
     }
     entry.fields.forEach(readFields::remove);
+    fieldSets.remove(entry.fields);
     entry.termFields.forEach(termFields::remove);
     largeEntries.remove(entry);
     for (Term term : entry.terms) {
@@ -186,8 +200,13 @@ final class SearchIndex {
     }
   }
 
-  /** Returns the searches that can match one of the versions, and whose result may change. */
-  Set<Entry> findCandidates(List<DocumentData> versions, ChangedRows changed) {
+  /**
+   * Returns the searches that can match one of the versions, and whose result may change.
+   *
+   * @param knownFields those of the versions, which include all that such a search reads
+   */
+  Set<Entry> findCandidates(
+      List<DocumentData> versions, Set<Field> knownFields, ChangedRows changed) {
     Set<Term> terms = new HashSet<>();
     IntStream.Builder hashes = IntStream.builder();
     Consumer<Term> collector =
@@ -202,7 +221,7 @@ final class SearchIndex {
     collector.accept(ANY_DOCUMENT);
     for (DocumentData document : versions) {
       collector.accept(new Term(null, document.id()));
-      for (Field field : termFields.elementSet()) {
+      for (Field field : Sets.intersection(termFields.elementSet(), knownFields)) {
         Consumer<@Nullable Object> adder =
             value -> {
               if (value != null) {

@@ -11,6 +11,7 @@ import io.docfed.mediator.read.Scan;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.EvaluationContext;
@@ -19,6 +20,7 @@ import io.docfed.model.expression.Interpreter;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.value.Document;
@@ -80,11 +82,13 @@ final class InvalidRowCheck {
       if (row.hasSharedId()) {
         parts.add(new UnknownPart(row, listNonRootFields()));
       }
-      if (!isRelevant) {
+      // The condition of an earlier snapshot may name a collection that has been dropped since.
+      Fragment fragment = federation.getSchema().findFragment(row.key().fragmentIndex());
+      FragmentView view = fragment == null ? null : source.findView(fragment);
+      if (!isRelevant || view == null) {
         continue;
       }
-      List<Field> fields =
-          source.getView(federation.getSchema().getFragment(row.key().fragmentIndex())).fields();
+      List<Field> fields = view.fields();
       if (fields.contains(Schema.VERSION_FIELD)) {
         rootHeaders.add(row);
       } else if (row.key().id() != null) {

@@ -93,6 +93,27 @@ class AlertLimitsTest {
   }
 
   @Test
+  void sourceOfAnUnaffectedSearchNeedNotBeReachable() throws Exception {
+    try (LocalFederation federation =
+        LocalFederation.start(
+            (ObjectNode) new YAMLMapper().readTree(FeedHistoryTest.FEDERATION), List.of(), 1)) {
+      ApiClient client = federation.getClient(0);
+      saveSearch(
+          client,
+          "SELECT * FROM orders o WHERE EXISTS (SELECT 1 FROM o.notes n WHERE n.number = 1)");
+      saveSearch(client, "SELECT * FROM orders WHERE total = 1");
+      createOrder(client, 1, "\"region\": \"N\", \"total\": 1");
+      assertThat(waitForAlerts(client, 1)).hasSize(1);
+      federation.stopSource("office");
+
+      client.sendAmendment("orders", 1, Json.parse("{\"set\": {\"total\": 2}}")).requireSuccess();
+
+      assertThat(waitForAlerts(client, 2).findValuesAsText("event"))
+          .containsExactly("started_matching", "stopped_matching");
+    }
+  }
+
+  @Test
   void slowSearchStopsNoOtherAlertAndDisclosesNoHiddenDocument() throws Exception {
     try (LocalFederation federation =
         LocalFederation.start(

@@ -151,6 +151,38 @@ class LiveFeedTest {
   }
 
   @Test
+  void invalidRowOfADroppedCollectionFailsNoEarlierVersion() throws Exception {
+    OrderDatabases databases = OrderDatabases.start();
+    ObjectNode definition = databases.createFederation();
+    try (LiveCluster cluster = LiveCluster.start(databases, definition)) {
+      cluster.execute(
+          "south",
+          "ALTER TABLE tags ALTER weight DROP NOT NULL; INSERT INTO tags VALUES (1001, 'a', NULL)");
+      long snapshot =
+          cluster
+              .awaitAnswer(LiveCluster.createCurrentQuery("SELECT total FROM orders"))
+              .requireSuccess()
+              .path("snapshot")
+              .asLong();
+      ObjectNode edited =
+          (ObjectNode)
+              Json.parse(
+                  definition
+                      .toString()
+                      .replace("remark, tags", "remark")
+                      .replace("\"*\",\"tags\"", "\"*\""));
+      edited.withObject("/collections").remove("tags");
+      edited.withObject("/sources/north/store/options/mapping").remove("tags");
+      cluster.federation().applyDefinition(edited);
+
+      cluster
+          .getClient()
+          .sendGet("/v1/documents/orders/1001/as-of?snapshot=" + snapshot)
+          .requireSuccess();
+    }
+  }
+
+  @Test
   void invalidRowMakesItsDocumentUnknownInsteadOfChangingItsMatch() throws Exception {
     try (LiveCluster cluster = LiveCluster.start()) {
       ApiClient client = cluster.getClient();
