@@ -11,7 +11,7 @@ JRaft can change its peers, through a joint configuration. Two of docfed's own p
 - **M1** A read is confirmed by a majority of the *leader's* membership, of both sets during a change. The client's list is only where it starts to ask.
 - **M2** A restarted member votes and acknowledges only above a floor that bounds every promise it may have lost, to any node that could still use it.
 - **M3** A vote in term T is requested only after a majority has saved term T-1. A pre-vote makes its receiver save that term.
-- **M4** At most one disk is old or empty at a time, until its member has caught up. A removed node whose disk is replaced counts as one.
+- **M4** At most one disk is old or empty at a time, until its member has caught up. A removed node whose disk is replaced counts as one. With more, [the other nodes are witnesses](bugs/two-old-log-disks-lose-commits.md).
 
 ## Recovery without all answers
 

@@ -27,7 +27,7 @@ The *placement* is one entry of the log's metadata: the hosts, the running moves
 - **P5** Each write is a compare-and-set, on the placement's revision or on the definition's version. So the election of the controller is needed only for progress, and a clock only decides when to act.
 - **P6** The controller starts a copy only while fewer than `max_copies` run, and one for each target.
 
-P2 does not survive the loss of a learner's disk between its vote and the activation, if it is the shard's only whole copy besides the one that it replaces. The replaced node then keeps its files, because no member becomes current.
+P2 does not survive the loss of a learner's disk between its vote and the activation, if it is the shard's only whole copy besides the one that it replaces. The replaced node then keeps its files, because no member becomes current, and [returns as a learner](bugs/move-leaves-no-current-member.md).
 
 ## Options
 

@@ -1,6 +1,7 @@
 package io.docfed.rpc;
 
 import io.docfed.model.DefinitionChangedException;
+import java.util.function.LongConsumer;
 
 /**
  * The version of the cluster definition under which some clients work. Their calls carry it, and
@@ -12,6 +13,7 @@ public final class DefinitionBinding {
 
   private final Runnable changeListener;
   private final long oldestSnapshot;
+  private final LongConsumer commitListener;
   private volatile long version;
   private volatile long reportedVersion;
   private volatile boolean mayAdvance;
@@ -21,8 +23,11 @@ public final class DefinitionBinding {
    *
    * @param oldestSnapshot the clients refuse an earlier one as expired
    * @param changeListener runs whenever a client meets another version, and must not block
+   * @param commitListener receives the numbers of commits that a client sees, and must not block
    */
-  public DefinitionBinding(long version, long oldestSnapshot, Runnable changeListener) {
+  public DefinitionBinding(
+      long version, long oldestSnapshot, Runnable changeListener, LongConsumer commitListener) {
+    this.commitListener = commitListener;
     this.version = version;
     this.oldestSnapshot = oldestSnapshot;
     this.changeListener = changeListener;
@@ -33,7 +38,7 @@ public final class DefinitionBinding {
   }
 
   public static DefinitionBinding of(long version) {
-    return new DefinitionBinding(version, 0, () -> {});
+    return new DefinitionBinding(version, 0, () -> {}, _ -> {});
   }
 
   public long getVersion() {
@@ -71,6 +76,10 @@ public final class DefinitionBinding {
   /** Returns whether a client has met a later version. */
   public boolean isOutdated() {
     return !covers(reportedVersion);
+  }
+
+  public void reportCommit(long number) {
+    commitListener.accept(number);
   }
 
   public void reportChange(long activeVersion) {

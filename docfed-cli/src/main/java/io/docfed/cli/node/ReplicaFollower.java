@@ -35,7 +35,7 @@ final class ReplicaFollower implements AutoCloseable {
 
   ReplicaFollower(NodeDefinition initial, LocalSettings settings, Transport transport) {
     current = initial;
-    binding = new DefinitionBinding(initial.getVersion(), 0, wakeUps::release);
+    binding = new DefinitionBinding(initial.getVersion(), 0, wakeUps::release, _ -> {});
     binding.setMayAdvance(true);
     Thread.startVirtualThread(() -> followVersions(settings, transport));
   }

@@ -7,6 +7,7 @@ import io.docfed.capture.CaptureNode;
 import io.docfed.capture.EarlierDatabase;
 import io.docfed.cli.io.CommandException;
 import io.docfed.commitlog.CommitLog;
+import io.docfed.commitlog.client.CommitWitness;
 import io.docfed.commitlog.raft.CommitLogNode;
 import io.docfed.commitlog.raft.CommitLogSupervisor;
 import io.docfed.commitlog.raft.MemberFile;
@@ -119,7 +120,8 @@ public final class RunningNode implements AutoCloseable {
             config.getLocalSettings(),
             credentials,
             SourceRecords::checkFits,
-            memberFile);
+            memberFile,
+            new CommitWitness(nodeDirectory));
     return switch (node.getRole()) {
       case AGENT -> throw new IllegalArgumentException("an agent runs no service");
       case COMMIT_LOG -> {

@@ -173,13 +173,21 @@ final class CommitLogClient implements CommitLog {
   @Override
   public Decision commitAmendments(AmendmentBatch batch, Deadline deadline) {
     checkArgument(!batch.members().isEmpty(), "the batch for %s is empty", batch.documentId());
-    return connection.propose(
+    return proposeCommit(
         new Command.Amend(LargeValues.storeValues(batch, connection, deadline)), deadline);
   }
 
   @Override
   public Decision commitTransaction(TransactionRequest request, Deadline deadline) {
-    return connection.propose(new Command.Transact(request), deadline);
+    return proposeCommit(new Command.Transact(request), deadline);
+  }
+
+  private Decision proposeCommit(Command command, Deadline deadline) {
+    Decision decision = connection.propose(command, deadline);
+    if (decision instanceof Decision.Accepted(long firstNumber)) {
+      tracker.getBinding().reportCommit(firstNumber);
+    }
+    return decision;
   }
 
   @Override
@@ -316,12 +324,16 @@ final class CommitLogClient implements CommitLog {
   public Commit.@Nullable Amendment abortUnlessCommitted(String amendmentId, Deadline deadline) {
     // A commit is final wherever it is found, so this first lookup needs no quorum.
     Commit.Amendment committed = findAmendment(amendmentId, 0, deadline);
-    if (committed == null
-        && connection.propose(new Command.Abort(amendmentId), deadline)
-            instanceof Decision.Duplicate duplicate) {
+    if (committed != null) {
+      return committed;
+    }
+    if (connection.propose(new Command.Abort(amendmentId), deadline)
+        instanceof Decision.Duplicate duplicate) {
       return findAmendment(amendmentId, duplicate.number(), deadline);
     }
-    return committed;
+    // A log that has lost commits may have lost this one, so it throws instead of answering.
+    var _ = connection.readHead(deadline);
+    return null;
   }
 
   @Override

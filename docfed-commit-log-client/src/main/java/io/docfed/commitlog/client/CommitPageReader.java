@@ -37,6 +37,7 @@ record CommitPageReader(
     if (page.end() == null) {
       throw new LogDivergedException(after, page.headNumber());
     }
+    tracker.getBinding().reportCommit(page.headNumber());
     awaitBinding(page.definitionVersion(), deadline);
     return new CommitPage(
         Streams.zip(

@@ -147,6 +147,7 @@ final class HeadTracker {
             update.definitionVersion(),
             update.mirrors());
     head = next;
+    binding.reportCommit(number);
     if (isNewHistory) {
       historyId = update.historyId();
     }

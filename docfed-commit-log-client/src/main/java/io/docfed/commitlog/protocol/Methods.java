@@ -38,6 +38,9 @@ public final class Methods {
   /** The least commit number and a position in, a stream of the later commits out. */
   public static final int BACKUP_COMMITS = 12;
 
+  /** A position in, one byte out, which is 1 if the Raft log leads to it. Any member answers. */
+  public static final int HOLDS_COMMIT = 13;
+
   /** The first of the numbers that carry Raft's own messages. */
   public static final int FIRST_RAFT_METHOD = 20;
 

@@ -212,6 +212,13 @@ public final class CommitLogNode implements AutoCloseable {
                   call, stateMachine.getArchive(), store, directory, this::stopOnFailure));
       DiskUsage.addRoute(routes, directory);
       FeatureLevel.addRoute(routes);
+      LostCommitCheck lostCommits =
+          new LostCommitCheck(
+              members,
+              new RaftLogReplay(storage, store, stateMachine::getArchive, directory),
+              topology,
+              transport);
+      lostCommits.addRoute(routes);
       if (memberFile != null) {
         memberFile.addRoute(routes);
       }
@@ -229,6 +236,7 @@ public final class CommitLogNode implements AutoCloseable {
                         member,
                         recordedNodes,
                         () -> MemberRecord.fetchAll(topology.nodes(), transport),
+                        lostCommits,
                         this::stopAsForeign)
                     .run();
                 if (memberFile != null) {

@@ -46,6 +46,7 @@ final class Recovery implements Runnable {
   private final RecoveryProtocol protocol;
   private final RecoveryGate gate;
   private final LogMember member;
+  private final LostCommitCheck lostCommits;
 
   /** The recorded members by node name. The other nodes are asked once, and only for a new log. */
   private final Supplier<Map<String, Set<String>>> recordedNamesByNode;
@@ -62,7 +63,9 @@ final class Recovery implements Runnable {
       LogMember member,
       List<Topology.Node> recordedNodes,
       Supplier<Map<String, Set<String>>> recordFetcher,
+      LostCommitCheck lostCommits,
       Consumer<Set<String>> foreignListener) {
+    this.lostCommits = lostCommits;
     this.directory = directory;
     protocol = new RecoveryProtocol(directory.getOwnName(), gate);
     this.gate = gate;
@@ -130,6 +133,9 @@ final class Recovery implements Runnable {
     }
     voterCount = membership.voters().size();
     String problem = compareHistories(history, answers);
+    if (problem.isEmpty() && !gate.isOpen() && !RecoveryProtocol.isNewLog(own, states)) {
+      problem = lostCommits.findProblem(own, states);
+    }
     if (!problem.isEmpty()) {
       return problem;
     }

@@ -7,11 +7,14 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.TestAmendments;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.client.CommitWitness;
 import io.docfed.commitlog.client.LogMembers;
 import io.docfed.model.Deadline;
 import io.docfed.rpc.Credentials;
 import io.docfed.rpc.DefinitionBinding;
 import io.docfed.rpc.Peer;
+import io.docfed.rpc.Routes;
+import io.docfed.rpc.RpcServer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
 import io.docfed.storage.StoredObject;
@@ -84,6 +87,22 @@ final class TestLogCluster implements AutoCloseable {
         TestAmendments.FEDERATION,
         topology,
         transport.bindTo(DefinitionBinding.of(definitionVersion)));
+  }
+
+  /** Returns a client that reports the commits that it sees. */
+  CommitLog connectWithWitness(CommitWitness witness) {
+    return CommitLogs.connect(
+        TestAmendments.FEDERATION,
+        topology,
+        transport.bindTo(
+            new DefinitionBinding(
+                DefinitionBinding.UNBOUND_VERSION, 0, () -> {}, witness::recordCommit)));
+  }
+
+  RpcServer listenAsWitness(Topology.Node node, CommitWitness witness) throws IOException {
+    Routes routes = new Routes();
+    witness.addRoute(routes);
+    return transport.listen(node, routes);
   }
 
   LogMembers connectToMembers() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.commitlog.FeatureLevel;
 import io.docfed.commitlog.client.CommitLogs;
+import io.docfed.commitlog.client.CommitWitness;
 import io.docfed.commitlog.client.MemberRecord;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.ClusterFiles;
@@ -33,7 +34,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +81,8 @@ public final class DefinitionHost implements AutoCloseable {
       LocalSettings settings,
       Credentials credentials,
       DefinitionLog.MigrationCheck migrationCheck,
-      MemberRecord logMembers) {
+      MemberRecord logMembers,
+      CommitWitness witness) {
     public Topology.Node getNode() {
       return settings.topology().getNode(nodeName);
     }
@@ -89,6 +95,9 @@ public final class DefinitionHost implements AutoCloseable {
   private final Deadline lifetime = Deadline.createUnlimited();
   private final Semaphore wakeUps = new Semaphore(0);
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+  private final ScheduledExecutorService witnessSaver =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("commit-witness").factory());
   private @Nullable RpcServer server;
   private @Nullable Thread thread;
   private List<Topology.Node> recordedLogMembers = List.of();
@@ -102,7 +111,9 @@ public final class DefinitionHost implements AutoCloseable {
     transport = new Transport(bootstrap.credentials(), eventLoopCount);
     definitions =
         new DefinitionLog(
-            CommitLogs.connectWithoutFederation(bootstrap.settings().topology(), transport));
+            CommitLogs.connectWithoutFederation(
+                bootstrap.settings().topology(),
+                bindTransport(DefinitionBinding.UNBOUND_VERSION, 0)));
     gate = new CallGate(bootstrap.nodeName(), isWriteMethod, this::wakeUp);
   }
 
@@ -110,12 +121,17 @@ public final class DefinitionHost implements AutoCloseable {
   public void start(Path dataDirectory, Routes ownRoutes, Role role) throws IOException {
     DiskUsage.addRoute(ownRoutes, dataDirectory);
     bootstrap.logMembers().addRoute(ownRoutes);
+    bootstrap.witness().addRoute(ownRoutes);
     FeatureLevel.addRoute(ownRoutes);
     server =
         transport.listen(
             bootstrap.getNode(),
             ownRoutes.addBlocking(PRELOAD_METHOD, this::preload).setFallback(gate::admit));
     thread = Thread.ofPlatform().daemon().name("definition").start(() -> followVersions(role));
+    // A stalled disk must not keep the node from following the definition.
+    Future<?> _ =
+        witnessSaver.scheduleWithFixedDelay(
+            bootstrap.witness()::saveNumber, 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   public Transport getTransport() {
@@ -144,7 +160,9 @@ public final class DefinitionHost implements AutoCloseable {
    * Returns the transport for one runtime. The parameters are those of {@link DefinitionBinding}.
    */
   public Transport bindTransport(long version, long oldestSnapshot) {
-    return transport.bindTo(new DefinitionBinding(version, oldestSnapshot, this::wakeUp));
+    return transport.bindTo(
+        new DefinitionBinding(
+            version, oldestSnapshot, this::wakeUp, bootstrap.witness()::recordCommit));
   }
 
   private byte[] preload(ServerCall call) {
@@ -337,6 +355,8 @@ public final class DefinitionHost implements AutoCloseable {
   @Override
   public void close() {
     stopFollowing();
+    witnessSaver.shutdown();
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(witnessSaver, POLL_INTERVAL);
     if (server != null) {
       server.close();
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * promoting -> applied     the definition shows its result. The replaced node is retired
  * promoting -> copying     the promotion's version went to another change
  * retired   -> deletable   enough members are current under a definition without it
+ * retired   -> copying     no member of its shard has the data. See {@link MovePlanner}
  * deletable -> forgotten   its agent has deleted it, or its host was removed
  * </pre>
  */
@@ -137,9 +138,18 @@ record MoveLifecycle(ClusterState cluster, PlacementState.Builder next) {
         || (move.reason() == Move.Reason.DRAIN && (origin == null || !origin.draining()));
   }
 
+  /** A draining host keeps a learner that may have the only copy of its shard's data. */
   boolean isUnusable(Topology.Node learner) {
     Host target = cluster.placement().findHost(learner.host());
-    return target == null || target.draining() || hasFailed(learner);
+    return target == null
+        || (target.draining()
+            && (learner.role() != Topology.Role.SOURCE || !hasOnlyOutdatedPeers(learner)))
+        || hasFailed(learner);
+  }
+
+  private boolean hasOnlyOutdatedPeers(Topology.Node learner) {
+    List<Topology.Node> peers = cluster.listPeers(learner);
+    return !peers.isEmpty() && cluster.countCurrent(peers) == 0;
   }
 
   /** A blocked learner is not at fault while no member could send it the data. */

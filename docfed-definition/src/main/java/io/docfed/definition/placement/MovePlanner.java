@@ -43,6 +43,12 @@ final class MovePlanner {
           diverged.name()
               + " has commits that the commit log lacks, so the controller starts no move and deletes no replica; restore the log or that node, or discard the node with `docfed cluster replica move`");
     }
+    next.retiredNodes.stream()
+        .map(retired -> NodeGroup.of(retired.node()))
+        .distinct()
+        .filter(group -> !cluster.listMembers(group).isEmpty())
+        .toList()
+        .forEach(this::reinstateLastCopy);
     List<Need> needs =
         cluster.nodes().stream()
             .flatMap(node -> Stream.ofNullable(findNeed(node)))
@@ -60,6 +66,49 @@ final class MovePlanner {
       problems.addAll(new ReshardPlanner(cluster, next, placer).startReshard());
     }
     return problems;
+  }
+
+  /** Returns the oldest retired node with files, if no member of its shard has the data. */
+  private PlacementState.@Nullable RetiredNode findLastCopy(NodeGroup group) {
+    List<Topology.Node> members = cluster.listMembers(group);
+    long timeoutMillis = cluster.placement().repair().timeoutMillis();
+    boolean lacksData =
+        group.role() == Topology.Role.SOURCE
+            && cluster.isCopyable(group)
+            && members.stream()
+                .map(cluster::getHealth)
+                .allMatch(
+                    health ->
+                        health.condition() == NodeHealth.Condition.BLOCKED
+                            || health.hasFailedFor(timeoutMillis));
+    return next.retiredNodes.stream()
+        .filter(retired -> lacksData && !retired.deletable() && group.contains(retired.node()))
+        .filter(retired -> !members.contains(retired.node()))
+        .filter(retired -> cluster.reportsByHost().containsKey(retired.node().host()))
+        .filter(cluster.placement().retiredNodes()::contains)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Makes a retired node a learner again, which replaces a member as in any repair. */
+  private void reinstateLastCopy(NodeGroup group) {
+    PlacementState.RetiredNode retired = findLastCopy(group);
+    Host host = retired == null ? null : cluster.placement().findHost(retired.node().host());
+    if (retired == null
+        || host == null
+        || placer.hasMove(group)
+        || !hasFreeCopy()
+        || placer.isCopyingTo(host)) {
+      return;
+    }
+    List<Topology.Node> members = cluster.listMembers(group);
+    Topology.Node replaced =
+        members.stream()
+            .filter(member -> member.host().equals(host.name()))
+            .findFirst()
+            .orElse(members.getFirst());
+    next.retiredNodes.remove(retired);
+    next.moves.add(new Move(retired.node(), replaced, Move.Reason.REPAIR, 0));
   }
 
   /** A shard without a current replica comes last, because only the log might rebuild it. */
@@ -99,7 +148,7 @@ final class MovePlanner {
   private void startMove(Need need) {
     Topology.Node node = need.node();
     NodeGroup group = NodeGroup.of(node);
-    if (placer.hasMove(group)) {
+    if (placer.hasMove(group) || findLastCopy(group) != null) {
       return;
     }
     if (node.role() == Topology.Role.MEDIATOR && need.reason() == Move.Reason.DRAIN) {

@@ -119,6 +119,32 @@ class PlacementControllerTest {
     assertThat(placement.listRetiredNodes()).extracting(Node::name).containsExactly("shop.r10");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedNodeReturnsIfItsSuccessorHasLostTheData(boolean isSuccessorDead) {
+    Node replaced = createNode("bank.r1", "c");
+    PlacementState.Builder next = placement.toBuilder();
+    next.retiredNodes.add(new PlacementState.RetiredNode(replaced, false));
+    placement = next.build();
+    healthByNode.put("bank", new NodeHealth(Condition.DOWN, "", 1, 0));
+    runRound();
+    assertThat(placement.moves()).isEmpty();
+
+    healthByNode.put("bank", isSuccessorDead ? DEAD : new NodeHealth(Condition.BLOCKED, "", 1, 0));
+    next = placement.toBuilder();
+    next.updateHost("c", host -> host.withDraining(true));
+    placement = next.build();
+    runRound();
+    assertThat(placement.listLearners()).containsExactly(replaced);
+    assertThat(placement.retiredNodes()).isEmpty();
+
+    healthByNode.put(replaced.name(), CURRENT);
+    runRound();
+    assertThat(runRound().promotion().nodes())
+        .contains(replaced)
+        .doesNotContain(createNode("bank", "vault"));
+  }
+
   @Test
   void deadMediatorIsReplacedOnAHostWithoutOne() {
     nodes.add(new Node("mediator-1", Role.MEDIATOR, null, 0, "front", 2));
