@@ -23,6 +23,7 @@ A comparison reads the ledger, and then the log's list from the watermark on.
 | An attempt without an entry | lost | diverged |
 | An entry or a watermark that the log lacks | newer | diverged |
 | A lost attempt, and no watermark of this history of the log | unproven | diverged. Only `reconcile` creates the ledger then |
+| A recent attempt whose rows a truncated or replaced table lacks | [reverted](bugs/live-table-restored-before-ledger.md) | diverged |
 | A prepared transaction of another history | [inherited](bugs/restored-log-rolls-back-amendments.md) | committed if the log has it, else diverged |
 
 The same table has [records](recovery-from-databases.md#live-sources) for a recovery, which a comparison does not read.

@@ -62,6 +62,7 @@ final class CaptureSession implements AutoCloseable {
   private final OwnerAmendments amendments;
   private final AttemptResolver resolver;
   private final AttemptRegistry attempts;
+  private final Reconciler reconciler;
   private final LedgerWatch ledger;
   private final BatchCommitter committer;
   private Batch batch;
@@ -73,6 +74,13 @@ final class CaptureSession implements AutoCloseable {
   private boolean isInTransaction;
   private boolean isPostponed;
   private boolean hasNewBarrier;
+
+  /**
+   * Whether the batch has a scan or a truncation that {@link #checkReplacedTables} has not seen.
+   */
+  private boolean needsTableCheck;
+
+  private boolean hasUncheckedTruncation;
   private byte[] position;
 
   /** The time of the newest barrier in the batch. */
@@ -111,10 +119,15 @@ final class CaptureSession implements AutoCloseable {
         new BatchComparison.State(lease.readInitialCondition(), checkpoint.hiddenIds());
     isPositionLogged = !checkpoint.isInitial() && resynchronizationReason == null;
     isScanning = !isPositionLogged;
+    needsTableCheck = isScanning;
     resolver = amendments.bindCluster(checkpoint.clusterId());
     List<String> committedIds = resolver.resolveEarlierAttempts(checkpoint.attemptIds());
-    Reconciler reconciler = amendments.createReconciler();
-    ledger = checkAgreement(reconciler, lease);
+    reconciler = amendments.createReconciler();
+    try {
+      ledger = reconciler.checkAgreement(isScanning);
+    } catch (DivergenceException e) {
+      throw invalidatePosition(lease, e);
+    }
     if (checkpoint.isOutdated()) {
       LOG.warn(
           "Source {} needs a resynchronization: {}", environment.source(), resynchronizationReason);
@@ -152,13 +165,10 @@ final class CaptureSession implements AutoCloseable {
    * The stream has the loss and the operator's repair as separate transactions, and a batch could
    * end between them. So any later holder must resynchronize.
    */
-  private static LedgerWatch checkAgreement(Reconciler reconciler, CaptureLease lease) {
-    try {
-      return reconciler.checkAgreement();
-    } catch (DivergenceException e) {
-      lease.commit(lease.getCheckpoint().invalidate(), null, null);
-      throw e;
-    }
+  private static DivergenceException invalidatePosition(
+      CaptureLease lease, DivergenceException cause) {
+    lease.commit(lease.getCheckpoint().invalidate(), null, null);
+    return cause;
   }
 
   /** The stream may have reached another server than the writer, or a later state. */
@@ -286,6 +296,8 @@ final class CaptureSession implements AutoCloseable {
       case ChangeEvent.Truncate truncate -> {
         batch.truncateFragment(truncate.fragmentIndex());
         attempts.recordTruncation();
+        needsTableCheck = true;
+        hasUncheckedTruncation = true;
       }
       case ChangeEvent.Barrier barrier -> receiveToken(barrier.token());
       case ChangeEvent.Commit commit -> {
@@ -330,12 +342,18 @@ final class CaptureSession implements AutoCloseable {
     IdList incompleteIds;
     try {
       ledger.verifyLedger(stream, attempts::isAwaited);
+      if (needsTableCheck && ledger.hasLedger() && environment.source().hasPreparedWrites()) {
+        checkReplacedTables();
+        return;
+      }
       incompleteIds =
           unreadIds == null || unreadIds.isEmpty()
               ? committer.compareAndCommit(batch, new BatchCommitter.Progress(position, freshAsOf))
               : IdList.copyOf(unreadIds);
     } catch (CaptureWriter.ConflictException _) {
       return;
+    } catch (DivergenceException e) {
+      throw invalidatePosition(lease, e);
     } catch (DocfedException e) {
       postponeCommit(e);
       return;
@@ -362,6 +380,16 @@ final class CaptureSession implements AutoCloseable {
       throw new ContinuityException(
           "there were too many invalid rows to list, and most of the listed ones have changed");
     }
+  }
+
+  /** The check may see rows that the batch lacks, so the batch must then pass another barrier. */
+  private void checkReplacedTables() {
+    reconciler.checkReplacedTables(hasUncheckedTruncation);
+    needsTableCheck = false;
+    hasUncheckedTruncation = false;
+    barriers.emitBarrier();
+    barriers.requireLastBarrier();
+    nextCommitNanos = environment.clock().getAsLong();
   }
 
   /**

@@ -13,8 +13,10 @@ import io.docfed.model.change.RowSelection;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
+import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
@@ -28,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /** The open and prepared transactions of a {@link SimulatedDatabase}, and their locks. */
 final class SimulatedWriter implements OwnerWriter {
@@ -137,6 +140,18 @@ final class SimulatedWriter implements OwnerWriter {
   @Override
   public Set<Field> listGeneratedFields() {
     return Set.of();
+  }
+
+  @Override
+  public void readDocuments(IdList ids, BiConsumer<RowKey, CapturedRow> consumer) {
+    callHook.run();
+    Maps.filterKeys(database.getRows(), key -> ids.contains(key.id()))
+        .forEach((key, row) -> consumer.accept(key, SimulatedRows.captureRow(key, row, Set.of())));
+  }
+
+  @Override
+  public String identifyTables() {
+    return "simulated";
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.OwnerWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,6 +70,29 @@ final class LostChange {
         .filter(view -> view.fragment().index() == change.fragmentIndex())
         .findFirst()
         .orElse(null);
+  }
+
+  RowSelection selectRows() {
+    return RowSelection.ofKeys(id, changesByKey.keySet());
+  }
+
+  /**
+   * Returns whether the database lacks a written row of the mirror, or has a before-image again.
+   */
+  boolean isReverted(Map<RowKey, Row> mirrorRows, Map<RowKey, CapturedRow> databaseRows) {
+    for (Map.Entry<RowKey, RowChange> entry : changesByKey.entrySet()) {
+      RowChange change = entry.getValue();
+      Row mirrorRow = mirrorRows.get(entry.getKey());
+      CapturedRow databaseRow = databaseRows.get(entry.getKey());
+      if (databaseRow == null
+          ? mirrorRow != null && change.after() != null
+          : matchesBeforeImage(change, databaseRow.values())
+              && !matchesBeforeImage(change, mirrorRow)
+              && (mirrorRow != null || change.after() == null)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -185,10 +209,7 @@ final class LostChange {
             && header.after() == null
             && environment.source().views().getFirst().listsAllDocuments();
     SortedMap<RowKey, Row> currentRows =
-        document.lockRows(
-            deletesDocument
-                ? RowSelection.ofDocument(id)
-                : RowSelection.ofKeys(id, changesByKey.keySet()));
+        document.lockRows(deletesDocument ? RowSelection.ofDocument(id) : selectRows());
     List<RowChange> rows = new ArrayList<>();
     for (Map.Entry<RowKey, RowChange> entry : changesByKey.entrySet()) {
       RowChange change = entry.getValue();

@@ -1,11 +1,9 @@
 package io.docfed.capture.amendment;
 
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.capture.CaptureEnvironment;
-import io.docfed.commitlog.AmendmentBatch;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.model.DocfedException;
@@ -42,21 +40,23 @@ public final class Reconciler {
           ErrorCode.LIMIT_EXCEEDED,
           ErrorCode.SOURCE_ERROR);
 
+  private static final String REVERTED_PROBLEM =
+      "has truncated or replaced tables that lack the changes of acknowledged amendments, as during a restore";
+
   private final CaptureEnvironment environment;
   private final Supplier<OwnerWriter> writer;
   private final AttemptResolver names;
+  private final AttemptHistory history;
 
   Reconciler(CaptureEnvironment environment, Supplier<OwnerWriter> writer, AttemptResolver names) {
     this.environment = environment;
     this.writer = writer;
     this.names = names;
+    history = new AttemptHistory(environment);
   }
 
-  private List<CommittedAttempt> readAttempts(long firstNumber) {
-    return environment
-        .log()
-        .getCaptureLog()
-        .readAttempts(environment.source().name(), firstNumber, environment.lifetime());
+  private RevertedAttempts getRevertedAttempts() {
+    return new RevertedAttempts(environment, writer.get(), names);
   }
 
   private RecoveryRecords getRecords() {
@@ -65,7 +65,7 @@ public final class Reconciler {
 
   private Ledger compareEntries(List<LedgerEntry> entries) {
     return new Ledger(
-        names, entries, this::readAttempts, environment.limits().maxLostAttemptCount());
+        names, entries, history::readAttempts, environment.limits().maxLostAttemptCount());
   }
 
   /** Returns the ledger after a compaction, which gives it a watermark. */
@@ -88,18 +88,36 @@ public final class Reconciler {
    * Compares the ledger with the log, and writes nothing: the database may be a restore in
    * progress. Every attempt of the earlier sessions must have been resolved.
    *
+   * @param isScanning whether the session will replace the mirror by a scan
    * @throws DivergenceException if an operator must decide
    */
-  public LedgerWatch checkAgreement() {
+  public LedgerWatch checkAgreement(boolean isScanning) {
     boolean hasLedger = environment.source().hasPreparedWrites() || isAmended();
     if (hasLedger) {
       hasLedger = tryUseLedger(this::checkLedger);
     }
+    if (isScanning && isAmended() && !getRevertedAttempts().listAttempts().isEmpty()) {
+      throw createDivergence(REVERTED_PROBLEM);
+    }
     return new LedgerWatch(names, this::compareEntries, hasLedger);
   }
 
+  /**
+   * Precedes the commit of a scan or a truncation, which must also pass a barrier after this call.
+   *
+   * @throws DivergenceException if the tables lack rows of recent amendments
+   */
+  public void checkReplacedTables(boolean isTruncated) {
+    tryUseLedger(
+        () -> {
+          if (!getRevertedAttempts().tryAcceptTables(isTruncated)) {
+            throw createDivergence(REVERTED_PROBLEM);
+          }
+        });
+  }
+
   private boolean isAmended() {
-    return !readAttempts(0).isEmpty();
+    return !history.readAttempts(0).isEmpty();
   }
 
   /** Capture continues if only amendments lack a privilege. */
@@ -148,6 +166,7 @@ public final class Reconciler {
           compactLedger();
           if (environment.source().hasPreparedWrites()) {
             getRecords().writeKnownSources();
+            getRevertedAttempts().initializeMarker();
           }
         });
   }
@@ -168,6 +187,9 @@ public final class Reconciler {
     var _ = environment.database().checkPrerequisites(false);
     List<String> refusals = List.of();
     Ledger ledger = readCompactedLedger();
+    if (ledger.agreesWithLog() && names.listInheritedNames().isEmpty()) {
+      return new Reconcile.Report(decideRevertedAttempts(ledger, decision), false, List.of());
+    }
     Predicate<CommittedAttempt> isSelected =
         decision.includesUnlisted()
             ? _ -> true
@@ -182,19 +204,21 @@ public final class Reconciler {
             ledger.removeNewerAttempts(
                 environment.log().readSnapshot(environment.lifetime()).number()));
       } else if (decision.action() == Reconcile.Action.DISCARD && !selected.isEmpty()) {
+        getRevertedAttempts().recordDecision(selected);
         if (tryUpdate(ledger.addAttempts(selected))) {
-          LOG.warn(
-              "An operator has discarded the part at source {} of the versions {}",
-              environment.source(),
-              Lists.transform(selected, CommittedAttempt::firstNumber));
+          logDiscard(selected);
         }
       } else if (decision.action() == Reconcile.Action.REAPPLY) {
-        refusals = writeAttempts(ledger, isSelected);
+        refusals = writeAttempts(ledger, ledger.getLostAttempts(), isSelected);
         hasChanged = refusals.size() < ledger.getLostAttempts().size();
       } else {
-        refusals = writeAttempts(ledger, _ -> false);
+        refusals = writeAttempts(ledger, ledger.getLostAttempts(), _ -> false);
         hasChanged = false;
       }
+    }
+    if (ledger.agreesWithLog()) {
+      // The decision did not cover these, which may be changes that the owner has made on purpose.
+      refusals = describeRevertedAttempts(ledger);
     }
     List<String> newerLines = new ArrayList<>(ledger.describeNewerAttempts());
     if (!newerLines.isEmpty()) {
@@ -206,6 +230,36 @@ public final class Reconciler {
               .formatted(name));
     }
     return new Reconcile.Report(refusals, ledger.isTruncated(), newerLines);
+  }
+
+  private void logDiscard(List<CommittedAttempt> attempts) {
+    LOG.warn(
+        "An operator has discarded the part at source {} of the versions {}",
+        environment.source(),
+        Lists.transform(attempts, CommittedAttempt::firstNumber));
+  }
+
+  /** Returns a description of each attempt that remains. */
+  private List<String> decideRevertedAttempts(Ledger ledger, Reconcile decision) {
+    if (decision.action() == Reconcile.Action.NONE) {
+      return describeRevertedAttempts(ledger);
+    }
+    RevertedAttempts reverted = getRevertedAttempts();
+    List<CommittedAttempt> listed = reverted.listAttempts();
+    Set<CommittedAttempt> selected = selectAttempts(listed, decision.versions());
+    if (decision.action() == Reconcile.Action.REAPPLY) {
+      return writeAttempts(ledger, listed, selected::contains);
+    }
+    if (!selected.isEmpty()) {
+      List<CommittedAttempt> discarded = listed.stream().filter(selected::contains).toList();
+      reverted.recordDecision(discarded);
+      logDiscard(discarded);
+    }
+    return describeRevertedAttempts(ledger);
+  }
+
+  private List<String> describeRevertedAttempts(Ledger ledger) {
+    return writeAttempts(ledger, getRevertedAttempts().listAttempts(), _ -> false);
   }
 
   /** Returns the listed attempts with one of the versions, or all listed ones for no version. */
@@ -230,14 +284,15 @@ public final class Reconciler {
   }
 
   /**
-   * Writes the selected lost attempts in commit order, each in one transaction with its entry.
-   * Returns a description of each lost attempt that remains.
+   * Writes the selected ones of the lost or the reverted attempts in commit order, a lost one in
+   * one transaction with its entry. Returns a description of each that remains.
    */
-  private List<String> writeAttempts(Ledger ledger, Predicate<CommittedAttempt> isSelected) {
+  private List<String> writeAttempts(
+      Ledger ledger, List<CommittedAttempt> attempts, Predicate<CommittedAttempt> isSelected) {
     List<String> remaining = new ArrayList<>();
     Set<DocumentId> blockedIds = new HashSet<>();
-    for (CommittedAttempt attempt : ledger.getLostAttempts()) {
-      List<Commit.Amendment> amendments = readAmendments(attempt);
+    for (CommittedAttempt attempt : attempts) {
+      List<Commit.Amendment> amendments = history.readAmendments(attempt);
       DocumentId id = amendments.getFirst().documentId();
       String refusal =
           blockedIds.contains(id)
@@ -245,7 +300,12 @@ public final class Reconciler {
               : tryWriteAttempt(ledger, attempt, amendments, !isSelected.test(attempt));
       if (refusal != null) {
         blockedIds.add(id);
-        remaining.add(describeAmendments(amendments) + ": " + refusal);
+        remaining.add(
+            describeAmendments(amendments)
+                + (ledger.agreesWithLog()
+                    ? ", which the ledger has, so the owner may have undone it on purpose: "
+                    : ": ")
+                + refusal);
       }
     }
     return remaining;
@@ -292,36 +352,21 @@ public final class Reconciler {
         new LostChange(environment, amendment, generatedFields)
             .writeRows(document, order, isDryRun);
       }
+      boolean isLost = !ledger.agreesWithLog();
       Ledger.Update update = ledger.addAttempts(List.of(attempt));
       List<LedgerEntry> added = new ArrayList<>(update.added());
       added.addAll(getRecords().createEntries(amendments));
-      if (!isDryRun && transaction.tryUpdateLedger(update.removed(), added)) {
+      if (!isDryRun && (!isLost || transaction.tryUpdateLedger(update.removed(), added))) {
         transaction.commit();
+        if (!isLost) {
+          getRevertedAttempts().recordDecision(List.of(attempt));
+        }
         LOG.warn(
             "The database of source {} had lost {}, which an operator has written again",
             environment.source(),
             describeAmendments(amendments));
       }
     }
-  }
-
-  /** Returns the attempt's amendments in commit order. */
-  private List<Commit.Amendment> readAmendments(CommittedAttempt attempt) {
-    Commit.Amendment first =
-        requireNonNull(
-            environment
-                .log()
-                .findAmendment(
-                    AmendmentBatch.formatAttemptKey(attempt.attemptId()), environment.lifetime()));
-    List<Commit.Amendment> amendments = new ArrayList<>(List.of(first));
-    for (int offset = 1; offset < attempt.amendmentCount(); offset++) {
-      amendments.addAll(
-          environment
-              .log()
-              .readHistory(
-                  first.documentId(), first.getNumber() + offset + 1, 1, environment.lifetime()));
-    }
-    return amendments;
   }
 
   private static String describeAmendments(List<Commit.Amendment> amendments) {

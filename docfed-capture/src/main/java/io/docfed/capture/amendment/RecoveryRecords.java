@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import io.docfed.capture.CaptureEnvironment;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
-import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.model.catalog.Source;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
@@ -91,12 +90,12 @@ public final class RecoveryRecords {
     AmendmentIds.commitIds(batch, environment.log(), environment.lifetime());
   }
 
-  /** Describes the first amendments that follow the log's last one, and that the log lacks. */
+  /** Describes the first of the amendments whose ids {@link #commitMissingIds} would commit. */
   List<String> describeUnloggedAmendments() {
     List<String> lines = new ArrayList<>();
     AmendmentRecord.scanLedger(
         writer,
-        findLastAttemptNumber(),
+        0,
         amendment -> {
           String amendmentId = amendment.info().amendmentId();
           if (environment.log().findAmendment(amendmentId, environment.lifetime()) == null) {
@@ -108,28 +107,11 @@ public final class RecoveryRecords {
                         amendment.info().user(),
                         String.join(", ", amendment.sourceNames())));
           }
-          return lines.size() < MAX_LISTED_COUNT;
+          return lines.size() <= MAX_LISTED_COUNT;
         });
-    return lines;
-  }
-
-  /** Returns 0 if the log has no attempt of the source. */
-  private long findLastAttemptNumber() {
-    long low = 0;
-    for (long high = environment.log().readSnapshot(environment.lifetime()).number();
-        low < high; ) {
-      long middle = low + (high - low + 1) / 2;
-      List<CommittedAttempt> later =
-          environment
-              .log()
-              .getCaptureLog()
-              .readAttempts(environment.source().name(), middle, environment.lifetime());
-      if (later.isEmpty()) {
-        high = middle - 1;
-      } else {
-        low = later.getLast().firstNumber();
-      }
+    if (lines.size() > MAX_LISTED_COUNT) {
+      lines.set(MAX_LISTED_COUNT, "further amendments, which are not listed");
     }
-    return low;
+    return lines;
   }
 }

@@ -7,6 +7,7 @@ import io.docfed.model.change.RowSelection;
 import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.BiConsumer;
 
 /**
  * Writes amendments to an {@link OwnerDatabase} in prepared transactions. Thread-safe. Methods fail
@@ -63,6 +65,14 @@ public interface OwnerWriter extends AutoCloseable {
    * alone.
    */
   boolean tryUpdateLedger(List<LedgerEntry> removed, List<LedgerEntry> added);
+
+  /** Reads the documents' committed rows without locks, also those outside the source's views. */
+  void readDocuments(IdList ids, BiConsumer<RowKey, CapturedRow> consumer);
+
+  /**
+   * Returns a text without spaces that changes when a mapped table is dropped and created again.
+   */
+  String identifyTables();
 
   List<WriteRule> listWriteRules();
 

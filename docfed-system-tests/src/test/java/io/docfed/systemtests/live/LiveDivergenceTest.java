@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.commitlog.AmendmentInfo;
+import io.docfed.model.id.DocumentId;
+import io.docfed.source.capture.LedgerEntry;
+import io.docfed.source.wire.AmendmentRecord;
 import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.store.postgresql.table.Sql;
 import io.docfed.systemtests.fixture.ApiClient;
@@ -19,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -215,7 +221,9 @@ class LiveDivergenceTest {
     cluster.runUp("--no-warm-up").requireSuccess();
 
     waitUntilDiverged();
-    assertThat(runReconcile("--discard").standardOutput()).contains("log", "--keep-newer");
+    addRecordWithAnEarlySnapshot("concurrent");
+    assertThat(runReconcile("--discard").standardOutput())
+        .contains("log", "\"concurrent\"", "\"kept\"", "--keep-newer");
     assertThat(runReconcile("--keep-newer").standardOutput()).contains(preparedName);
     server.execute("postgres", "COMMIT PREPARED 'docfed_shop:%s'".formatted(preparedName));
     assertThat(waitForCurrentRows()).contains("1 12 new unchanged");
@@ -224,6 +232,26 @@ class LiveDivergenceTest {
     amend(1, "{'set': {'total': 13}}");
     amend(1, keptChanges);
     assertThat(waitForCurrentRows()).contains("1 13 new unchanged");
+  }
+
+  /** Such an amendment began before the last one of the backup, and committed after it. */
+  private void addRecordWithAnEarlySnapshot(String amendmentId) throws Exception {
+    LedgerEntry entry =
+        new AmendmentRecord(
+                1,
+                DocumentId.of(4),
+                new AmendmentInfo(
+                    amendmentId,
+                    Hashing.sha256().hashInt(0),
+                    AmendmentInfo.Kind.UPDATE,
+                    "admin",
+                    null),
+                Set.of("office", "shop"))
+            .createLedgerEntry();
+    server.execute(
+        "postgres",
+        "INSERT INTO docfed_shop_ledger VALUES ('%s', '%s')"
+            .formatted(entry.name(), entry.detail()));
   }
 
   /** Returns a name like those of the stopped cluster's amendments. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.cli.Main;
 import io.docfed.store.mysql.TestServer;
 import io.docfed.systemtests.fixture.ApiClient;
@@ -137,6 +138,41 @@ class LiveRestoreTest {
     assertThat(readCurrentRows()).isEqualTo(amendedRows);
   }
 
+  /** The ledger stays, as if the dump had not reached it yet. */
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres", "maria"})
+  void aTableThatIsRestoredBeforeTheLedgerTearsNoAmendment(String source) throws Exception {
+    int id = source.equals("maria") ? 104 : 4;
+    amendStatus(id, "held");
+    String amendedRows = readCurrentRows();
+    dumpTables(source, List.of("events"));
+
+    execute(source, "TRUNCATE events");
+    waitUntilDiverged(source, amendedRows);
+    execute(source, "INSERT INTO events SELECT * FROM dump_events");
+    assertThat(readCurrentRows()).isEqualTo(amendedRows);
+
+    amendStatus(id + 1, "held");
+    long discardedVersion = amendStatus(id + 2, "held");
+    amendedRows = readCurrentRows();
+    execute(
+        source,
+        "ALTER TABLE dump_events ADD PRIMARY KEY (id, number); DROP TABLE events; ALTER TABLE dump_events RENAME TO events");
+    waitUntilDiverged(source, amendedRows);
+    assertThat(runReconcile(source).standardOutput())
+        .containsSubsequence("document " + (id + 1), "on purpose", "document " + (id + 2))
+        .doesNotContain("document " + id + ",");
+    assertThat(
+            runReconcile(source, "--discard", "--only", String.valueOf(discardedVersion))
+                .standardOutput())
+        .contains("document " + (id + 1))
+        .doesNotContain("document " + (id + 2));
+    runReconcile(source, "--reapply").requireSuccess();
+    assertThat(readCurrentRows()).isNotEqualTo(amendedRows);
+    assertThat(queryLines(source, "SELECT concat(id) FROM events WHERE id > " + id))
+        .containsExactly(String.valueOf(id + 1));
+  }
+
   @Test
   void createsNoLedgerInADatabaseThatIsBeingRestored() throws Exception {
     amendStatus(3, "held");
@@ -206,10 +242,12 @@ class LiveRestoreTest {
         : databases.queryStrings("postgres", query);
   }
 
-  private void amendStatus(long id, String status) {
+  /** Returns the new version. */
+  @CanIgnoreReturnValue
+  private long amendStatus(long id, String status) {
     ObjectNode changes = Json.createObject();
     changes.putObject("set").put("status", status).put("remark", status);
-    client.sendAmendment("orders", id, changes).requireSuccess();
+    return client.sendAmendment("orders", id, changes).requireSuccess().path("version").asLong();
   }
 
   private Commands.Result runReconcile(String source, String... options) throws Exception {

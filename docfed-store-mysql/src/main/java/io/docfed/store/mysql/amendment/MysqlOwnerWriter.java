@@ -5,12 +5,16 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.change.RowKey;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
+import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.source.capture.RowMapper;
+import io.docfed.source.capture.TableReader;
 import io.docfed.source.capture.WriterPool;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
@@ -29,7 +33,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +76,7 @@ public final class MysqlOwnerWriter implements OwnerWriter {
 
   private final MysqlDatabase database;
   private final Supplier<List<WrittenTable>> binder;
+  private final Supplier<TableReader> readerFactory;
   private final LoggedPrepares loggedPrepares;
   private final LedgerTable ledger;
   private final WriterPool<MysqlConnection> pool;
@@ -85,7 +92,11 @@ public final class MysqlOwnerWriter implements OwnerWriter {
 
   /** The stream of this node's capture reports to loggedPrepares. */
   public MysqlOwnerWriter(
-      MysqlDatabase database, Supplier<List<WrittenTable>> binder, LoggedPrepares loggedPrepares) {
+      MysqlDatabase database,
+      Supplier<List<WrittenTable>> binder,
+      Supplier<TableReader> readerFactory,
+      LoggedPrepares loggedPrepares) {
+    this.readerFactory = readerFactory;
     this.database = database;
     this.binder = binder;
     this.loggedPrepares = loggedPrepares;
@@ -311,6 +322,32 @@ public final class MysqlOwnerWriter implements OwnerWriter {
             mapping ->
                 new WriteRule(mapping.name() + ".rules", listFields(mapping).toList(), allFields))
         .toList();
+  }
+
+  @Override
+  public void readDocuments(IdList ids, BiConsumer<RowKey, CapturedRow> consumer) {
+    try (TableReader reader = readerFactory.get()) {
+      database
+          .mappings()
+          .forEach(mapping -> reader.readRows(mapping.getFragment().index(), ids, consumer));
+    }
+  }
+
+  @Override
+  public String identifyTables() {
+    String queries =
+        bindTables().stream()
+            .map(
+                written ->
+                    written
+                        .table()
+                        .definition()
+                        .name()
+                        .formatStatusQuery("coalesce(unix_timestamp(max(create_time)), 0)"))
+            .collect(Collectors.joining("; "));
+    return call(connection -> connection.queryRows(queries)).stream()
+        .map(row -> row.getText(0))
+        .collect(Collectors.joining("/"));
   }
 
   @Override

@@ -167,7 +167,11 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
 
   @Override
   public MysqlOwnerWriter openWriter() {
-    return new MysqlOwnerWriter(database, this::bindWrittenTables, loggedPrepares);
+    return new MysqlOwnerWriter(
+        database,
+        this::bindWrittenTables,
+        () -> openTableReader(Deadline.createUnlimited()),
+        loggedPrepares);
   }
 
   private List<WrittenTable> bindWrittenTables() {
@@ -189,11 +193,14 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
   /** A session can turn the binary log off, and the server logs some failed statements wrongly. */
   @Override
   public Optional<TableReader> openVerificationReader(Deadline lifetime) {
+    return Optional.of(openTableReader(lifetime));
+  }
+
+  private TableReader openTableReader(Deadline lifetime) {
     ControlConnection control = new ControlConnection(database, lifetime);
     try {
-      return Optional.of(
-          new MysqlTableReader(
-              control, control::openSibling, bindTables(control).listMappedTables()));
+      return new MysqlTableReader(
+          control, control::openSibling, bindTables(control).listMappedTables());
     } catch (RuntimeException e) {
       control.close();
       throw e;

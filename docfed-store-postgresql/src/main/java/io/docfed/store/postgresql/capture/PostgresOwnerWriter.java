@@ -5,11 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.change.RowKey;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
 import io.docfed.model.schema.Field;
+import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.source.capture.WriterPool;
@@ -21,9 +25,11 @@ import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -168,6 +174,35 @@ final class PostgresOwnerWriter implements OwnerWriter {
         connection -> {
           ledger.createIfAbsent(connection, bindTables(connection).tables());
           return ledger.tryCommitUpdate(connection, removed, added);
+        });
+  }
+
+  /** The writer's own sessions have the owner's output settings. */
+  @Override
+  public void readDocuments(IdList ids, BiConsumer<RowKey, CapturedRow> consumer) {
+    try (ControlConnection control = new ControlConnection(database, Deadline.createUnlimited())) {
+      for (MappedTable mapped : control.call(database::bindTables)) {
+        CapturedTable table = control.call(connection -> CapturedTable.bind(connection, mapped));
+        control.readTexts(
+            table.selectDocuments(ids), texts -> table.getMapper().deliverRow(texts, consumer));
+      }
+    }
+  }
+
+  /** A physical standby or backup has the same files, and a truncation replaces them. */
+  @Override
+  public String identifyTables() {
+    return call(
+        connection -> {
+          List<String> fileNumbers = new ArrayList<>();
+          for (MappedTable table : bindTables(connection).tables()) {
+            fileNumbers.addAll(
+                Sql.of(
+                        "SELECT concat(pg_relation_filenode(id)) FROM {} ORDER BY 1",
+                        table.getCatalog().selectDescendants())
+                    .queryStrings(connection));
+          }
+          return Hashing.murmur3_128().hashString(fileNumbers.toString(), UTF_8).toString();
         });
   }
 

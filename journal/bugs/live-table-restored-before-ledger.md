@@ -1,0 +1,17 @@
+# A table that was restored before the ledger tore amendments
+
+**Found by** model testers of live MySQL sources.
+
+**How it showed.** A dump replaced a mapped table while the ledger was still the newer one. The mirror took the old rows, and answers had half of an amendment until the ledger's turn came. After the restore of a single table they had it for good.
+
+**Cause.** The ledger proves that the database has an attempt only for the tables that it was written with.
+
+**Fix.** An entry of the ledger identifies those tables, by their files in PostgreSQL and their creation times in MySQL. After a truncation, or if they differ at a scan, `RevertedAttempts` reads the rows of the last 1,000 attempts. The source diverges while the database lacks one that the mirror has, or has its before-image again. The scan then passes another barrier, because the read may see more than the batch has. A restore that completes with all amendments needs no decision. `--reapply` writes such attempts only once they have been listed by themselves.
+
+Comparing at every scan was rejected: after a lost slot or a restart of MySQL, any owner's delete of a recently amended document would need an operator.
+
+**Cost.** An owner who truncates or recreates a table with recently amended rows, on purpose, needs `source reconcile --discard`.
+
+**What remains.** Values are no proof. A restore by `DELETE` and `INSERT` without the ledger looks like any owner's transaction, and a deleted row that returns after the comparison is noticed only with the ledger.
+
+**Test.** `LiveRestoreTest.aTableThatIsRestoredBeforeTheLedgerTearsNoAmendment`. `CaptureSimulation`'s truncations now pass through the comparison.
