@@ -8,7 +8,7 @@ A source whose replicas had all lost their disks stayed `recovering`, although i
 
 - **R1** A *reset* is one commit that empties all shards of a source, makes its mirror unavailable and clears its position. It is a capture request, so it is a compare-and-set like any other.
 - **R2** A replica applies no commit below the last reset, and reads no snapshot below it. The log's state names that commit, so no expired record is needed to find it.
-- **R3** No `_version` that was read before a reset is current after the load. The load gives headers its own number. For a source without headers, the version floor of all documents is raised first.
+- **R3** No `_version` that was read before or during a load is current after it. The load gives headers its own number. For a source without headers, the version floor of all documents is raised between the load and the commit that makes the mirror available.
 - **R4** No amendment that read a snapshot below a reset commits on its shards. A reset is an import, which has that rule.
 
 ```

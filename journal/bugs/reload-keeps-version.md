@@ -1,5 +1,11 @@
-# A mirror's new load does not raise the version of a document that was amended meanwhile
+# A mirror that was loaded again kept a `_version`
 
-This bug is open. When every replica of a mirror has lost its rows, the reset raises the floor of all versions. Nothing raises it again at the commit of the new load. A document that an officer amends between the two keeps that version, although the load brings in the owner's later change, so `expected_version` misses it.
+**Found by** model testers of mirrors and of the promises.
 
-An independent tester's last recorded run flagged 103 of 5,579 answers after a reload, and traced the first of them to this. The likely fix is to raise the floor with the load's commit. It has not been tried. The script `reload-keeps-version` shows the bug.
+**How it showed.** One `_version` came with two contents, and an amendment with that `expected_version` overwrote the owner's change. It took a read from a view between the two commits of a reset, or an amendment of another source during the load.
+
+**Cause.** The version floor rose before the reset. A load gives only headers a version, so nothing raised the versions that were handed out afterwards.
+
+**Fix.** The load of a source without headers commits as unavailable. Capture then raises the floor, and makes the mirror available with its next commit, whose changes get versions as usual. A new holder repeats the raise.
+
+**Test.** `LiveRecoveryTest.loadRaisesTheVersionOfAnAmendmentDuringIt`.

@@ -22,6 +22,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
+import io.docfed.source.client.VersionFloor;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -44,6 +45,10 @@ final class BatchCommitter {
   private final CaptureLease lease;
   private final AttemptRegistry attempts;
   private final boolean hasOtherPartitions;
+
+  /** A load gives only headers a new version, and cannot tell which rows have changed. */
+  private boolean needsVersionFloor;
+
   private BatchComparison.State state;
   private IdList knownSharedIds = IdList.EMPTY;
   private boolean mayBePositionLogged;
@@ -58,6 +63,10 @@ final class BatchCommitter {
     this.attempts = attempts;
     this.state = state;
     hasOtherPartitions = !environment.listOtherPartitions().isEmpty();
+    needsVersionFloor =
+        lease.hasBeenReset()
+            && !state.condition().isAvailable()
+            && !environment.federation().getRootGroup().sources().contains(environment.source());
   }
 
   /** Returns the mirror's state after the last commit. */
@@ -82,8 +91,13 @@ final class BatchCommitter {
     if (lease.getCheckpoint().isInitial()) {
       return loadAndCommit(batch, progress);
     }
+    if (needsVersionFloor) {
+      // After the load, so that it also exceeds the versions of the amendments during it.
+      VersionFloor.raise(environment.log(), environment.lifetime());
+      needsVersionFloor = false;
+    }
     MirrorReader mirror = new MirrorReader(environment);
-    if (!state.condition().isAvailable()) {
+    if (!state.condition().isAvailable() && hasOtherPartitions) {
       withholdSharedIds(batch, mirror);
     }
     CaptureWriter writer =
@@ -116,7 +130,7 @@ final class BatchCommitter {
     try {
       BatchComparison.Result result = writer.stageBatch(batch, state);
       if (result.incompleteIds().isEmpty()) {
-        commitResult(progress, result, writer.finish(), !hasOtherPartitions);
+        commitResult(progress, result, writer.finish(), !hasOtherPartitions && !needsVersionFloor);
         isCommitted = true;
       }
       return result.incompleteIds();

@@ -32,7 +32,8 @@ final class CaptureLease {
   private final CaptureEnvironment environment;
   private final long holderId = ThreadLocalRandom.current().nextLong();
   private final MirrorHead initialHead;
-  private final long definitionVersion;
+  private final boolean hasBeenReset;
+  private long definitionVersion;
   private long sequence;
   private volatile Checkpoint checkpoint;
   private LeaderTime freshAsOf;
@@ -49,6 +50,7 @@ final class CaptureLease {
     this.environment = environment;
     this.status = status;
     initialHead = state.head();
+    hasBeenReset = state.resetCommit() > 0;
     definitionVersion = environment.log().readHead(environment.lifetime()).definitionVersion();
     sequence = state.sequence();
     checkpoint = Checkpoint.decode(state.checkpoint());
@@ -68,6 +70,11 @@ final class CaptureLease {
         .log()
         .getCaptureLog()
         .readCondition(environment.source().name(), initialHead, environment.lifetime());
+  }
+
+  /** Returns whether the mirror had ever been emptied when the lease began. */
+  boolean hasBeenReset() {
+    return hasBeenReset;
   }
 
   Checkpoint getCheckpoint() {
@@ -136,7 +143,7 @@ final class CaptureLease {
     Decision decision = null;
     for (int attempt = 1; decision == null; attempt++) {
       try {
-        decision = environment.log().getCaptureLog().commitCapture(request, environment.lifetime());
+        decision = commitUnderActiveVersion(request);
       } catch (DocfedException e) {
         boolean isTransient = e.getCode() == ErrorCode.COMMIT_LOG_UNAVAILABLE;
         if (!isTransient || request.change() == null || attempt == MAX_ATTEMPTS) {
@@ -153,6 +160,29 @@ final class CaptureLease {
     lastAcceptedNanos = lastRequestNanos;
     checkpoint = Checkpoint.decode(request.checkpoint());
     freshAsOf = request.freshAsOf();
+  }
+
+  /**
+   * The log's client reveals a later version only if this node has adopted it without restarting
+   * capture, because it changes only other sources' replicas.
+   */
+  private Decision commitUnderActiveVersion(CaptureRequest request) {
+    while (true) {
+      Decision decision =
+          environment
+              .log()
+              .getCaptureLog()
+              .commitCapture(
+                  request.withDefinitionVersion(definitionVersion), environment.lifetime());
+      if (!(decision instanceof Decision.Aborted)) {
+        return decision;
+      }
+      long activeVersion = environment.log().readHead(environment.lifetime()).definitionVersion();
+      if (activeVersion == definitionVersion) {
+        return decision;
+      }
+      definitionVersion = activeVersion;
+    }
   }
 
   void checkHeld() {

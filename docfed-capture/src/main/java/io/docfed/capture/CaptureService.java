@@ -35,6 +35,9 @@ public final class CaptureService implements AutoCloseable {
   /** After this many failures in a row, a node lets another replica try. */
   private static final int FAILURES_PER_LEASE = 10;
 
+  /** It also does after failures that took this long, such as timeouts of its connections. */
+  private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(8);
+
   private final CaptureEnvironment environment;
   private final String nodeName;
   private final boolean hasStandby;
@@ -49,9 +52,11 @@ public final class CaptureService implements AutoCloseable {
   private volatile boolean mayNeedReset;
   private final OwnerAmendments amendments;
   private volatile @Nullable CaptureLease lease;
+  private volatile @Nullable CaptureSession runningSession;
   private CaptureStatus status;
   private @Nullable String resynchronizationReason;
   private int failureCount;
+  private long lastProgressNanos;
 
   private CaptureService(
       CaptureEnvironment environment,
@@ -153,6 +158,7 @@ public final class CaptureService implements AutoCloseable {
   }
 
   private void runSessions() {
+    lastProgressNanos = environment.clock().getAsLong();
     while (!environment.lifetime().isExpired()) {
       try {
         CaptureLease acquired = CaptureLease.acquire(environment, awaitFreeLease(), status);
@@ -173,6 +179,7 @@ public final class CaptureService implements AutoCloseable {
       } catch (DivergenceException e) {
         reportPhase(CaptureStatus.Phase.DIVERGED, String.valueOf(e.getMessage()), null);
         pause(DIVERGED_RETRY_DELAY);
+        lastProgressNanos = environment.clock().getAsLong();
       } catch (RuntimeException e) {
         recordFailure(e);
       }
@@ -182,8 +189,10 @@ public final class CaptureService implements AutoCloseable {
   private void runSession(CaptureLease acquired) {
     try (CaptureSession session =
         new CaptureSession(environment, acquired, amendments, resynchronizationReason)) {
+      runningSession = session;
       while (!environment.lifetime().isExpired() && !mayNeedReset) {
         session.runStep();
+        lastProgressNanos = environment.clock().getAsLong();
         if (acquired.getStatus().phase() == CaptureStatus.Phase.STREAMING
             && session.isPositionLogged()) {
           resynchronizationReason = null;
@@ -192,6 +201,8 @@ public final class CaptureService implements AutoCloseable {
           status = acquired.getStatus();
         }
       }
+    } finally {
+      runningSession = null;
     }
   }
 
@@ -204,9 +215,12 @@ public final class CaptureService implements AutoCloseable {
     } else {
       reportPhase(CaptureStatus.Phase.CONNECTING, failure.toString(), failure);
     }
-    if (++failureCount % FAILURES_PER_LEASE == 0 && hasStandby) {
+    boolean isTimedOut =
+        environment.clock().getAsLong() - lastProgressNanos > FAILURE_TIMEOUT.toNanos();
+    if ((++failureCount % FAILURES_PER_LEASE == 0 || isTimedOut) && hasStandby) {
       lease = null;
       pause(LEASE_TIMEOUT.plus(CaptureLease.RENEWAL_INTERVAL));
+      lastProgressNanos = environment.clock().getAsLong();
     }
     pause(RETRY_DELAY);
   }
@@ -249,15 +263,21 @@ public final class CaptureService implements AutoCloseable {
         resynchronizationReason = null;
       }
       pause(RETRY_DELAY);
+      lastProgressNanos = environment.clock().getAsLong();
     }
   }
 
-  /** A session may block for long, as while its slot waits for the owner's transactions. */
+  /**
+   * A session may block for long, as while its slot waits for the owner's transactions. One that
+   * streams loses nothing to a takeover, and may be cut off from a database that a standby reaches.
+   */
   private void renewLeases() {
     while (!environment.lifetime().isExpired()) {
       CaptureLease current = lease;
+      CaptureSession session = runningSession;
       try {
-        if (current != null) {
+        if (current != null
+            && !(hasStandby && session != null && session.isStalled(LEASE_TIMEOUT))) {
           current.renewIfDue();
         }
       } catch (DocfedException e) {

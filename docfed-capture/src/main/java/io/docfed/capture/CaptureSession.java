@@ -96,6 +96,9 @@ final class CaptureSession implements AutoCloseable {
   private long nextCommitNanos;
   private long nextStatusNanos;
 
+  /** Null during work that may take long although the database answers. */
+  private volatile @Nullable Long stepStartNanos;
+
   /**
    * Opens the stream.
    *
@@ -188,9 +191,16 @@ final class CaptureSession implements AutoCloseable {
     return isPositionLogged;
   }
 
+  /** Returns whether the database has not answered a streaming session for so long. Thread-safe. */
+  boolean isStalled(Duration timeout) {
+    Long startNanos = stepStartNanos;
+    return startNanos != null && -getNanosUntil(startNanos) > timeout.toNanos();
+  }
+
   /** Reads some rows or events, and commits the batch if that is due. */
   void runStep() {
     lease.checkHeld();
+    stepStartNanos = isPositionLogged ? environment.clock().getAsLong() : null;
     if (isPositionLogged && committer.getState().condition().isAvailable()) {
       amendments.beginSession(attempts);
     }
@@ -342,6 +352,7 @@ final class CaptureSession implements AutoCloseable {
     IdList incompleteIds;
     try {
       ledger.verifyLedger(stream, attempts::isAwaited);
+      stepStartNanos = null;
       if (needsTableCheck && ledger.hasLedger() && environment.source().hasPreparedWrites()) {
         checkReplacedTables();
         return;
@@ -420,6 +431,7 @@ final class CaptureSession implements AutoCloseable {
 
   /** The reads must see all transactions of the batch, or they would overwrite newer values. */
   private void rereadDocuments(IdList ids) {
+    stepStartNanos = null;
     attempts.recordRead(ids);
     reader.readDocuments(ids, batch);
   }

@@ -9,7 +9,6 @@ import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.id.IdRange;
-import io.docfed.source.client.VersionFloor;
 import java.util.UUID;
 
 /** Returns a mirror to its state before the first load. See journal/live-reload.md. */
@@ -21,10 +20,6 @@ final class MirrorReset {
     Checkpoint checkpoint = lease.getCheckpoint();
     if (checkpoint.position().length == 0) {
       return;
-    }
-    if (!environment.federation().getRootGroup().sources().contains(environment.source())) {
-      // The load gives only headers a new version, and cannot tell which rows have changed.
-      VersionFloor.raise(environment.log(), environment.lifetime());
     }
     lease.setPhase(CaptureStatus.Phase.LOADING, "");
     lease.commit(

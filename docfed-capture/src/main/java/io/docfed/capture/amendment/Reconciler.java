@@ -1,6 +1,5 @@
 package io.docfed.capture.amendment;
 
-
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.capture.CaptureEnvironment;

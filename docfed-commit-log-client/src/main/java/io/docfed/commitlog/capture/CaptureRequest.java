@@ -40,6 +40,11 @@ public record CaptureRequest(
   /** The checked snapshot of a change that depends on no other source. */
   public static final long UNCHECKED = Long.MAX_VALUE;
 
+  public CaptureRequest withDefinitionVersion(long version) {
+    return new CaptureRequest(
+        sourceName, sequence, requestId, holderId, version, checkpoint, status, freshAsOf, change);
+  }
+
   public void write(ByteWriter output) {
     output.writeString(sourceName);
     output.writeVarLong(sequence);

@@ -92,9 +92,13 @@ final class GuardedReader implements DocumentReader {
         new FilterNormalizer(federation, options.parameters())
             .normalize(Expressions.and(options.rowFilter(), filter))
             .getHeaderFilters();
+    Set<Source> readSources =
+        findSources(Sets.union(fields, Set.of(Schema.VERSION_FIELD)), headerFilters);
+    // An owner's change in any source raises _version.
     Set<Source> relevantSources =
-        Projection.of(federation.getSchema(), Sets.union(fields, Set.of(Schema.VERSION_FIELD)))
-            .findSources(new ViewSelector(federation), headerFilters);
+        fields.contains(Schema.VERSION_FIELD)
+            ? findSources(listAllFields(), headerFilters)
+            : readSources;
     List<String> missingNames = context.getUnreachableSources();
     InvalidRowCheck invalidRows = new InvalidRowCheck(federation, options);
     Map<String, String> problems = new TreeMap<>();
@@ -110,20 +114,31 @@ final class GuardedReader implements DocumentReader {
             .recordSource(
                 source.name(), Instant.ofEpochMilli(requireNonNull(head).freshAsOf().wallMillis()));
       }
+      boolean isExcluded = isRelevant && (problem != null || missingNames.contains(source.name()));
       if (isRelevant && problem != null) {
         problems.put(source.name(), problem);
-      } else if (isRelevant && missingNames.contains(source.name())) {
+      } else if (isExcluded) {
         // An earlier page lacks the source, which may have been stale then.
         excludeSource(source);
-      } else {
-        invalidRows.addSource(source, condition, isRelevant);
       }
+      invalidRows.addSource(source, condition, !isExcluded && readSources.contains(source));
     }
     if (!problems.isEmpty() && !options.allowPartial()) {
       throw LiveSources.createStaleError(problems);
     }
     problems.keySet().forEach(name -> excludeSource(requireNonNull(federation.findSource(name))));
     return invalidRows;
+  }
+
+  private Set<Source> findSources(Set<Field> fields, List<FieldFilter> headerFilters) {
+    return Projection.of(federation.getSchema(), fields)
+        .findSources(new ViewSelector(federation), headerFilters);
+  }
+
+  private Set<Field> listAllFields() {
+    Set<Field> fields = new HashSet<>();
+    federation.getGroups().forEach(group -> fields.addAll(group.fields()));
+    return fields;
   }
 
   /** The views hold the source's stale rows too. */

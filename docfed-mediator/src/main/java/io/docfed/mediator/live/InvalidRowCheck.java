@@ -2,6 +2,7 @@ package io.docfed.mediator.live;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.docfed.commitlog.capture.InvalidRow;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.mediator.read.DocumentReader;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,7 +44,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class InvalidRowCheck {
   /** An invalid row that leaves its document's existence certain, and these fields unknown. */
-  private record UnknownPart(InvalidRow row, Set<Field> fields) {}
+  private record UnknownPart(InvalidRow row, Set<Field> fields) {
+    UnknownPart union(UnknownPart other) {
+      return new UnknownPart(row, Sets.union(fields, other.fields).immutableCopy());
+    }
+  }
 
   private final Federation federation;
   private final ReaderOptions options;
@@ -152,8 +158,14 @@ final class InvalidRowCheck {
                 conjuncts.stream()
                     .noneMatch(conjunct -> Objects.equals(evaluateConjunct(conjunct, row), false)))
         .forEach(uncertain::add);
-    parts.stream()
-        .filter(part -> !Collections.disjoint(part.fields(), fields))
+    // The mirror lacks all of a document's invalid rows, so none of their fields may dismiss it.
+    Map<DocumentId, UnknownPart> partsById = new LinkedHashMap<>();
+    for (UnknownPart part : parts) {
+      if (!Collections.disjoint(part.fields(), fields)) {
+        partsById.merge(requireNonNull(part.row().key().id()), part, UnknownPart::union);
+      }
+    }
+    partsById.values().stream()
         .collect(
             Collectors.groupingBy(
                 UnknownPart::fields, Collectors.mapping(UnknownPart::row, Collectors.toList())))

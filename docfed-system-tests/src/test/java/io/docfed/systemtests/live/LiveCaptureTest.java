@@ -202,6 +202,14 @@ class LiveCaptureTest {
     assertThat(Instant.parse(times.path("north").asText())).isAfter(start);
     assertThat(
             cluster
+                .queryCurrent("SELECT _version FROM orders WHERE region = 'N'")
+                .requireSuccess()
+                .path("fresh_as_of")
+                .fieldNames())
+        .toIterable()
+        .containsExactly("north", "stock");
+    assertThat(
+            cluster
                 .getClient()
                 .sendQuery("SELECT * FROM orders LIMIT 1")
                 .requireSuccess()
@@ -332,6 +340,24 @@ class LiveCaptureTest {
 
     cluster.execute("north", "UPDATE %s SET state = 'O' WHERE ref = 13".formatted(ORDERS));
     cluster.execute("stock", "DELETE FROM lines WHERE order_id = 1013 AND number = 1");
+  }
+
+  @Test
+  void oneInvalidRowDoesNotDismissAnotherOfItsDocument() throws Exception {
+    cluster.execute(
+        "stock", "INSERT INTO lines (order_id, number, quantity) VALUES (1016, 77, 5000000000)");
+    cluster.execute("south", "ALTER TABLE tags ALTER weight DROP NOT NULL");
+    cluster.execute("south", "INSERT INTO tags VALUES (1016, 'unweighed', NULL)");
+
+    cluster
+        .awaitAnswer(
+            LiveCluster.createCurrentQuery(
+                "SELECT order_id FROM orders o WHERE EXISTS (SELECT 1 FROM o.lines l WHERE l.number = 77)"
+                    + " AND EXISTS (SELECT 1 FROM o.tags t WHERE t.tag = 'unweighed')"))
+        .requireError(502, "SOURCE_ERROR");
+
+    cluster.execute("stock", "DELETE FROM lines WHERE number = 77");
+    cluster.execute("south", "DELETE FROM tags WHERE tag = 'unweighed'");
   }
 
   @Test

@@ -19,6 +19,8 @@ import io.docfed.systemtests.fixture.ApiResponse;
 import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.Polling;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Set;
@@ -235,6 +237,79 @@ class LiveRecoveryTest {
       cluster.federation().restartNode("stock-s1-r0");
       cluster.assertMirrorsEqualDatabases();
     }
+  }
+
+  @Test
+  void loadRaisesTheVersionOfAnAmendmentDuringIt() throws Exception {
+    try (LiveCluster cluster = LiveCluster.start();
+        Connection owner = cluster.databases().getServer().connect("stock")) {
+      cluster.assertMirrorsEqualDatabases();
+      ApiClient client = cluster.getClient();
+      // A new slot waits for this transaction.
+      owner.setAutoCommit(false);
+      Sql.of("UPDATE lines SET quantity = 11 WHERE order_id = 1").execute(owner);
+      cluster.federation().eraseNode("stock-s0-r0");
+      cluster.federation().restartNode("stock-s0-r0");
+      Polling.waitUntil(
+          "the mirror is reset",
+          () -> client.getDocument("orders", 1).body().toString().contains("first load"));
+      ObjectNode note =
+          Json.parseObject("{\"upsert\": {\"notes\": [{\"number\": 1, \"text\": \"call\"}]}}");
+      ApiResponse[] response = new ApiResponse[1];
+      Polling.waitUntil(
+          "an amendment commits",
+          () -> (response[0] = client.sendAmendment("orders", 1, note.deepCopy())).status() == 200);
+      cluster
+          .queryCurrent("SELECT _version FROM orders WHERE order_id = 1")
+          .requireError(503, "SOURCE_STALE");
+
+      owner.commit();
+      cluster.assertMirrorsEqualDatabases();
+
+      note.set("expected_version", response[0].body().path("version"));
+      client.sendAmendment("orders", 1, note).requireError(409, "VERSION_CONFLICT");
+    }
+  }
+
+  @Test
+  void standbyTakesOverFromAReplicaWhoseConnectionIsSilent() throws Exception {
+    try (LiveCluster cluster = LiveCluster.start()) {
+      cluster.assertMirrorsEqualDatabases();
+      String holder = cluster.fetchStatus("north").path("node").asText();
+      long processId =
+          Long.parseLong(
+              cluster
+                  .databases()
+                  .queryStrings(
+                      "postgres",
+                      "SELECT pid::text FROM pg_stat_activity WHERE datname = 'north' AND backend_type = 'client backend' ORDER BY backend_start")
+                  .getFirst());
+      pauseIdleSession(cluster, processId);
+      try {
+        Polling.waitUntil(
+            "the other replica holds the lease",
+            () -> !cluster.fetchStatus("north").path("node").asText().equals(holder));
+        cluster.execute("north", "DELETE FROM legacy.\"Orders\" WHERE ref = 3");
+        cluster.assertMirrorsEqualDatabases();
+      } finally {
+        Commands.sendSignal(processId, "CONT");
+      }
+    }
+  }
+
+  /** A session that is paused within a statement could hold a lock of the whole server. */
+  private static void pauseIdleSession(LiveCluster cluster, long processId) {
+    Polling.waitUntil(
+        "the session is paused while it is idle",
+        () -> {
+          Commands.sendSignal(processId, "STOP");
+          boolean isIdle =
+              Files.readString(Path.of("/proc/" + processId + "/cmdline")).contains("idle");
+          if (!isIdle) {
+            Commands.sendSignal(processId, "CONT");
+          }
+          return isIdle;
+        });
   }
 
   @Test

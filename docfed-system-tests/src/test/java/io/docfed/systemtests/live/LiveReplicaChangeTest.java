@@ -72,6 +72,10 @@ class LiveReplicaChangeTest {
     }
   }
 
+  private static long readHolderId(CommitLog log) {
+    return log.getCaptureLog().readStates(Deadline.createUnlimited()).get("south").holderId();
+  }
+
   @Test
   void versionsThatKeepTheFederationLeaveTheMirrorsFresh() throws Exception {
     try (LiveCluster cluster = LiveCluster.start()) {
@@ -80,6 +84,7 @@ class LiveReplicaChangeTest {
       try (Transport transport = new Transport(config.readCredentials(), 1);
           CommitLog log = CommitLogs.connectWithoutFederation(config.getTopology(), transport)) {
         DefinitionLog definitions = new DefinitionLog(log);
+        long holderId = readHolderId(log);
         for (int i = 0; i < 5; i++) {
           NodeDefinition active =
               config.readActiveDefinition(definitions, Deadline.createUnlimited());
@@ -101,6 +106,7 @@ class LiveReplicaChangeTest {
           cluster.getClient().sendQuery(COUNT).requireSuccess();
           cluster.queryCurrent(COUNT).requireSuccess();
         }
+        assertThat(readHolderId(log)).as("the lease of the same session").isEqualTo(holderId);
       }
       cluster.assertMirrorsEqualDatabases();
     }
