@@ -6,6 +6,6 @@ Fixed. An independent tester found it.
 
 **Cause.** A `create` lists its commit's rows, but a new header joins all rows of its id. The test's copy took created documents from a query, and so could not notice.
 
-**Fix.** A `create` has `needs_reload` in a federation that can hold rows without a header, and so has an owner's `drop` in a partitioned header. The operation `reload` would have lost the user, the reason and the kind of every create at a database. Reading each document to decide would cost the feed a fetch for each create.
+**Fix.** A `create` has `needs_reload` in a federation that can hold rows without a header, and so has an owner's `drop` in a partitioned header. An owner's create is listed as `reload` there, because a reader that was written for 0.3.0 ignores the flag. An amendment keeps `create`, with its user and reason. Reading each document to decide would cost the feed a fetch for each create.
 
 **Test.** `LiveFeedTest`, whose copy now builds created documents from the feed, and failed before.

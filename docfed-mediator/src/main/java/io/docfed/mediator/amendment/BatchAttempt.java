@@ -105,6 +105,10 @@ final class BatchAttempt implements AutoCloseable {
         return false;
       }
       batch = createBatch(members, writer, header);
+      // Only a batch of one amendment can have other values than it was computed with.
+      PendingAmendment first = members.getFirst();
+      draft.checkLiveResults(
+          first.request, first.guard, draft.getHeader(), writer.getLiveResults());
     } catch (LiveAttempt.ConflictException e) {
       return handleLiveConflict(selected, e);
     } catch (DocfedException e) {

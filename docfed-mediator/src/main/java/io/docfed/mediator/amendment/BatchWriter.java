@@ -19,6 +19,7 @@ import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.model.io.Codecs;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.wire.OwnerCall;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -140,6 +141,11 @@ final class BatchWriter {
       uploadDeadlines.forEach(Deadline::cancel);
       throw e;
     }
+  }
+
+  /** After {@link #prepare}, returns what the databases of live sources have stored. */
+  Map<Source, OwnerCall.StoredChanges> getLiveResults() {
+    return liveChanges.getResults();
   }
 
   /** Saves each resend during an outage from writing all its chunks to the log. */

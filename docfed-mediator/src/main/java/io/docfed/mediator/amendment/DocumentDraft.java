@@ -16,6 +16,7 @@ import io.docfed.model.json.DocumentValidator;
 import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
+import io.docfed.source.wire.OwnerCall;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -250,13 +251,37 @@ final class DocumentDraft {
     UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck(request);
     boolean mayCollide =
         guard.hasRowFilter() && request.operation() instanceof AmendmentRequest.Create;
-    computeChanges(request, guard, unmappedData, mayCollide, dryRun);
+    StoredHeader result = computeChanges(request, guard, unmappedData, mayCollide, dryRun);
     // A source would try such a create on the rows of a hidden document with its id.
     if (!mayCollide) {
-      dryRun.checkAtSources();
+      checkLiveResults(
+          request, guard, result == null ? null : result.row(), dryRun.checkAtSources());
     }
     dryRun.releaseChanges();
     return mayCollide ? Map.of() : unmappedData.listAffectedData(dryRun.getTriedChanges());
+  }
+
+  /**
+   * Refuses a request whose header leaves the row filter through a live database's triggers.
+   *
+   * @param header after the request, without their values
+   */
+  void checkLiveResults(
+      AmendmentRequest request,
+      PolicyGuard guard,
+      @Nullable Row header,
+      Map<Source, OwnerCall.StoredChanges> results) {
+    if (header == null || !guard.hasRowFilter()) {
+      return;
+    }
+    Row completed = LiveChanges.applyStoredValues(header, results);
+    if (!completed.equals(header)) {
+      guard.checkResult(
+          id,
+          request.operation() instanceof AmendmentRequest.Create
+              ? completed
+              : readFilterValues(guard).applyTo(completed));
+    }
   }
 
   /**

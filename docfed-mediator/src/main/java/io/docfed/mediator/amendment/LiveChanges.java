@@ -15,7 +15,9 @@ import io.docfed.model.change.RowSelection;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.io.ByteWriter;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
+import io.docfed.model.value.Row;
 import io.docfed.source.wire.AmendmentRecord;
 import io.docfed.source.wire.OwnerCall;
 import java.util.ArrayList;
@@ -68,6 +70,8 @@ final class LiveChanges {
   /** For each member, how many of its managed parts have a header row. Those come first. */
   private final List<Integer> headerPartCounts = new ArrayList<>();
 
+  private Map<Source, OwnerCall.StoredChanges> results = Map.of();
+
   LiveChanges(Federation federation, DocumentId id, Snapshot snapshot) {
     this.federation = federation;
     this.id = id;
@@ -84,8 +88,7 @@ final class LiveChanges {
    */
   List<AmendmentBatch.Member> prepare(
       LiveAttempt attempt, List<AmendmentBatch.Member> members, List<Source> barrierSources) {
-    Map<Source, OwnerCall.StoredChanges> results =
-        attempt.prepare(changesByMember, listRecords(members), barrierSources);
+    results = attempt.prepare(changesByMember, listRecords(members), barrierSources);
     if (members.size() > 1
         && results.values().stream().anyMatch(OwnerCall.StoredChanges::hasOtherValues)) {
       throw new BatchMismatchException();
@@ -110,6 +113,31 @@ final class LiveChanges {
         }
       }
       completed.add(new AmendmentBatch.Member(member.info(), member.epoch(), parts));
+    }
+    return completed;
+  }
+
+  /** Returns what the databases have stored in {@link #prepare}. */
+  Map<Source, OwnerCall.StoredChanges> getResults() {
+    return results;
+  }
+
+  /** Returns the header with the values that triggers have given it in a batch of one amendment. */
+  static Row applyStoredValues(Row header, Map<Source, OwnerCall.StoredChanges> results) {
+    Row completed = header;
+    for (Map.Entry<Source, OwnerCall.StoredChanges> result : results.entrySet()) {
+      if (!result.getValue().hasOtherValues()) {
+        continue;
+      }
+      for (RowChange change : result.getValue().changes().getFirst().rows()) {
+        if (change.fragmentIndex() == Schema.HEADER_INDEX && change.after() != null) {
+          List<Field> fields =
+              result.getKey().views().getFirst().fields().stream()
+                  .filter(field -> !field.equals(Schema.VERSION_FIELD))
+                  .toList();
+          completed = new AmendmentRequest.Patch(fields, change.after()).applyTo(completed);
+        }
+      }
     }
     return completed;
   }

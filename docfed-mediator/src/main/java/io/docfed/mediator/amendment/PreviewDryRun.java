@@ -104,8 +104,10 @@ final class PreviewDryRun implements ChangeRouter.Sink {
     return isTooLarge() ? Map.of() : rowsBySource;
   }
 
-  /** Throws a source's refusal of {@link #getTriedChanges}. */
-  void checkAtSources() {
+  /**
+   * Throws a source's refusal of {@link #getTriedChanges}, and returns what live ones would store.
+   */
+  Map<Source, OwnerCall.StoredChanges> checkAtSources() {
     SourceCalls<Void> calls = new SourceCalls<>();
     Map<Source, OwnerCall.StoredChanges> liveResults = new ConcurrentHashMap<>();
     getTriedChanges()
@@ -135,6 +137,7 @@ final class PreviewDryRun implements ChangeRouter.Sink {
         replaceChanges(source, stored.changes().getFirst().rows());
       }
     }
+    return liveResults;
   }
 
   /** Keeps the order, in which the header is first and the halves of a moved row are adjacent. */

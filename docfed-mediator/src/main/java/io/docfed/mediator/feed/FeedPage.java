@@ -253,7 +253,13 @@ final class FeedPage {
     json.writeStartObject();
     json.writeFieldName("id");
     writer.writeValue(json, access.getSchema().identityType(), id.getStoredValue());
-    switch (entry.visibility()) {
+    // An owner's header lists none of the rows that other owners have written for its id.
+    boolean isPartialCreate =
+        entry.visibility() == Visibility.CHANGES
+            && commit instanceof Commit.Capture
+            && requireNonNull(entry.amendment()).info().kind() == AmendmentInfo.Kind.CREATE
+            && needsReload(AmendmentInfo.Kind.CREATE, commit);
+    switch (isPartialCreate ? Visibility.RELOAD : entry.visibility()) {
       case CHANGES -> {
         writer.writeAmendmentFields(json, requireNonNull(entry.amendment()));
         if (needsReload(entry.amendment().info().kind(), commit)) {

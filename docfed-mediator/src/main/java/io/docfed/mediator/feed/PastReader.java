@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
+import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.QueryContext;
 import io.docfed.mediator.read.ReaderOptions;
@@ -20,6 +21,7 @@ import io.docfed.model.expression.Expression;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -79,12 +81,11 @@ public final class PastReader {
       CommitBatch batch, List<Commit.Amendment> amendments, Visitor visitor) {
     ListMultimap<DocumentId, Commit.Amendment> amendmentsById =
         Multimaps.index(amendments, Commit.Amendment::documentId);
+    Predicate<DocumentId> wasUnknown =
+        amendments.isEmpty() ? _ -> false : findEverUnknownDocuments(batch);
     for (List<DocumentId> ids : Iterables.partition(amendmentsById.keySet(), BATCH_SIZE)) {
       States lastStates = new States(ids, batch.endNumber());
-      Predicate<DocumentId> wasUnknown =
-          listUnloadedSources(batch.startNumber()).isEmpty()
-              ? findUnknownDocuments(batch.startNumber())
-              : _ -> true;
+
       // The owner's delete holds only that source's rows, and a chunked amendment may hold
       // millions.
       Map<Long, States> earlierStates = new HashMap<>();
@@ -261,6 +262,29 @@ public final class PastReader {
         ? DocumentState.Unknown.createExpired(
             "source " + source + " had not finished its first load")
         : state;
+  }
+
+  /**
+   * Returns a test for the documents that were unknown at any snapshot of the batch. A commit that
+   * withholds an invalid row looks like its delete, so their versions cannot be found by undoing.
+   */
+  private Predicate<DocumentId> findEverUnknownDocuments(CommitBatch batch) {
+    if (feed.federation().listLiveSources().isEmpty()) {
+      return _ -> false;
+    }
+    List<Predicate<DocumentId>> tests = new ArrayList<>();
+    for (long number = batch.endNumber(); ; ) {
+      tests.add(listUnloadedSources(number).isEmpty() ? findUnknownDocuments(number) : _ -> true);
+      long conditionCommit =
+          feed.log().getCaptureLog().readHeads(number, context.getDeadline()).values().stream()
+              .mapToLong(MirrorHead::conditionCommit)
+              .max()
+              .orElse(0);
+      if (conditionCommit <= batch.startNumber() || conditionCommit > number) {
+        return id -> tests.stream().anyMatch(test -> test.test(id));
+      }
+      number = batch.getNumberBefore(conditionCommit);
+    }
   }
 
   private Predicate<DocumentId> findUnknownDocuments(long number) {

@@ -225,6 +225,12 @@ public final class RecordedHistory {
     assertThat(copy.containsKey(id) || documents.containsKey(id))
         .as("%s is visible", change)
         .isTrue();
+    if (change.path("operation").asText().equals("create")
+        && change.path("user").asText().equals("owner")) {
+      assertThat(change.has("needs_reload"))
+          .as("%s needs no flag to be complete", change)
+          .isFalse();
+    }
     switch (change.path("needs_reload").asBoolean()
         ? "reload"
         : change.path("operation").asText()) {

@@ -309,6 +309,22 @@ class LiveAmendmentTest {
   }
 
   @Test
+  void refusesWhatATriggerMovesOutsideTheRowFilter() throws Exception {
+    cluster.execute("north", "INSERT INTO %s (ref) VALUES (871)".formatted(ORDERS));
+    cluster.queryCurrent("SELECT 1 FROM orders").requireSuccess();
+    ApiClient officer = client.createUser("quiet", "officer", "remark IS DISTINCT FROM 'SHOUT'");
+    String body =
+        "{\"amendment_id\": \"quiet\", \"type\": \"orders\", \"id\": 871, \"set\": {\"remark\": \"%s\"}}";
+
+    for (String path : List.of("/v1/amendment-previews", "/v1/amendments")) {
+      assertThat(officer.sendPost(path, body.formatted("shout")).requireError(403, "FORBIDDEN"))
+          .contains("row filter");
+    }
+
+    officer.sendPost("/v1/amendments", body.formatted("whisper")).requireSuccess();
+  }
+
+  @Test
   void seesTheOwnersCommitsThatTheMirrorLacks() throws Exception {
     for (long id = 1301; id <= 1305; id++) {
       cluster.execute("south", "INSERT INTO orders (order_id) VALUES (%d)".formatted(id));

@@ -183,6 +183,44 @@ class LiveFeedTest {
   }
 
   @Test
+  void pageThatSpansAnInvalidHeaderPartShowsNoHiddenVersion() throws Exception {
+    OrderDatabases databases = OrderDatabases.start();
+    databases.execute(
+        "stock",
+        "CREATE TABLE orders (order_id bigint PRIMARY KEY, embargo text, score bigint); INSERT INTO orders VALUES (1001, 'yes', 1)");
+    ObjectNode definition = databases.createFederation();
+    definition.withObject("/fields").put("embargo", "VARCHAR?").put("score", "INTEGER?");
+    definition
+        .withObject("/sources/stock")
+        .put("view", "SELECT order_id, embargo, score, lines FROM orders");
+    try (LiveCluster cluster = LiveCluster.start(databases, definition)) {
+      ObjectNode barrier =
+          LiveCluster.createCurrentQuery(
+              "SELECT total FROM orders WHERE order_id = 1002 AND score IS NULL");
+      long first = cluster.awaitAnswer(barrier).requireSuccess().path("snapshot").asLong();
+      for (String sql :
+          List.of(
+              "UPDATE orders SET score = 9e10",
+              "UPDATE lines SET label = 'informant' WHERE order_id = 1001",
+              "UPDATE orders SET score = 2",
+              "UPDATE orders SET embargo = NULL")) {
+        cluster.execute("stock", sql);
+        cluster.awaitAnswer(barrier).requireSuccess();
+      }
+
+      JsonNode page =
+          cluster
+              .getClient()
+              .createAnalyst("clerk", "embargo IS NULL")
+              .sendGet("/v1/changes?after=" + first)
+              .requireSuccess();
+
+      assertThat(page.findValuesAsText("operation")).containsExactly("reload");
+      assertThat(page.findValuesAsText("resynchronize")).contains("true");
+    }
+  }
+
+  @Test
   void invalidRowMakesItsDocumentUnknownInsteadOfChangingItsMatch() throws Exception {
     try (LiveCluster cluster = LiveCluster.start()) {
       ApiClient client = cluster.getClient();
