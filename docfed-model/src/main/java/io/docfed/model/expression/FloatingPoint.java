@@ -34,7 +34,8 @@ final class FloatingPoint {
           case SUBTRACT -> left - right;
           case MULTIPLY -> left * right;
           case DIVIDE -> left / right;
-          case POWER -> left == 1 ? 1 : Math.pow(left, right);
+          case POWER ->
+              left == 1 || (left == -1 && Double.isInfinite(right)) ? 1 : Math.pow(left, right);
           default -> throw new IllegalArgumentException(operator + " is not defined for " + type);
         };
     boolean isFinite = Double.isFinite(left) && Double.isFinite(right);

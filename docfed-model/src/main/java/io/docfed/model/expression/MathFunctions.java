@@ -142,8 +142,7 @@ final class MathFunctions {
       return (Long) Arithmetic.convert(bucketCount + 1, DataType.INTEGER);
     }
     if (value instanceof Double number) {
-      return (long)
-          ((double) bucketCount * (number - (Double) start) / ((Double) end - (Double) start) + 1);
+      return findDoubleBucket(number, (Double) start, (Double) end, bucketCount);
     }
     BigDecimal origin = Arithmetic.toDecimal(start);
     return 1
@@ -152,6 +151,16 @@ final class MathFunctions {
             .multiply(BigDecimal.valueOf(bucketCount))
             .divide(Arithmetic.toDecimal(end).subtract(origin), 0, RoundingMode.FLOOR)
             .longValueExact();
+  }
+
+  /** The value lies between the bounds. Rounding must not move it beyond the last bucket. */
+  private static long findDoubleBucket(double value, double start, double end, long bucketCount) {
+    double scaledOffset = (double) bucketCount * (value - start);
+    double bucketIndex =
+        Double.isFinite(scaledOffset) && Double.isFinite(end - start)
+            ? scaledOffset / (end - start)
+            : (double) bucketCount * ((value / 2 - start / 2) / (end / 2 - start / 2));
+    return Math.min((long) (bucketIndex + 1), bucketCount);
   }
 
   /** Returns the decimal logarithm of a positive number, which may be beyond a double's range. */

@@ -66,8 +66,9 @@ final class TimeTemplate implements CompiledPattern {
    * @param text the literal text, or the keyword as it was written
    * @param isPadded false after FM
    * @param suffix "TH", "th" or ""
+   * @param isQuoted whether the literal text was in double quotes
    */
-  record Token(String keyword, String text, boolean isPadded, String suffix) {
+  record Token(String keyword, String text, boolean isPadded, String suffix, boolean isQuoted) {
     /** Returns the digit count of a numeric field, or 0 for other tokens. */
     int getWidth() {
       NumberField field = NUMBER_FIELDS.get(keyword);
@@ -103,7 +104,8 @@ final class TimeTemplate implements CompiledPattern {
               keyword == null ? "" : Ascii.toUpperCase(keyword),
               keyword == null ? literal : keyword,
               prefix.isEmpty(),
-              Strings.nullToEmpty(match.group("suffix"))));
+              Strings.nullToEmpty(match.group("suffix")),
+              quoted != null));
     }
   }
 

@@ -32,6 +32,9 @@ final class TimeTemplateParser {
   private boolean isTwelveHourClock;
   private boolean isAfternoon;
 
+  /** How many more characters the text has had since the last field than the template. */
+  private int surplusCharacterCount;
+
   private TimeTemplateParser(String text) {
     this.text = text;
   }
@@ -50,15 +53,16 @@ final class TimeTemplateParser {
   }
 
   private void readTokens(List<Token> tokens) {
-    for (int i = 0; i < tokens.size(); i++) {
+    skipSpaces();
+    for (int i = 0; i < tokens.size() && index < text.length(); i++) {
       Token token = tokens.get(i);
-      skipSpaces();
-      if (index == text.length()) {
-        break;
-      } else if (token.keyword().isEmpty()) {
-        skipLiteral(token.text());
+      if (token.keyword().isEmpty()) {
+        skipLiteral(token);
       } else {
+        skipSpaces();
         readField(token, i + 1 < tokens.size() && tokens.get(i + 1).getWidth() > 0);
+        surplusCharacterCount = 0;
+        skipSpaces();
       }
     }
     if (isTwelveHourClock && (hour < 1 || hour > 12)) {
@@ -166,11 +170,24 @@ final class TimeTemplateParser {
     throw new DateTimeException("expected one of " + words + " at character " + (index + 1));
   }
 
-  /** A separator represents any separator or none, and another character for any character. */
-  private void skipLiteral(String literal) {
-    for (int i = 0; i < literal.length() && index < text.length(); i++) {
-      if (!isSeparator(literal.charAt(i)) || isSeparator(text.charAt(index))) {
+  /**
+   * An unquoted separator represents any separator or none. Another character represents any
+   * character, which may be a space that has been skipped already.
+   */
+  private void skipLiteral(Token token) {
+    for (int symbol : token.text().codePoints().toArray()) {
+      if (index == text.length()) {
+        return;
+      } else if (token.isQuoted() || !isSeparator(symbol)) {
+        if (surplusCharacterCount > 0) {
+          surplusCharacterCount--;
+        } else {
+          index = text.offsetByCodePoints(index, 1);
+        }
+      } else if (isSeparator(text.charAt(index))) {
         index++;
+      } else {
+        surplusCharacterCount--;
       }
     }
   }
@@ -178,10 +195,11 @@ final class TimeTemplateParser {
   private void skipSpaces() {
     while (index < text.length() && Character.isWhitespace(text.charAt(index))) {
       index++;
+      surplusCharacterCount++;
     }
   }
 
-  private static boolean isSeparator(char symbol) {
+  private static boolean isSeparator(int symbol) {
     return symbol < Ascii.MAX && !Character.isLetterOrDigit(symbol);
   }
 }

@@ -18,6 +18,10 @@ final class CommonTables {
 
   private final Map<String, Definition> definitions = new LinkedHashMap<>();
   private final Set<String> usedNames = new HashSet<>();
+
+  /** The tables that are being analyzed. With RECURSIVE, each sees all others. */
+  private final Set<String> openNames = new HashSet<>();
+
   private final Scope scope;
 
   CommonTables(Scope enclosing, @Nullable WithContext with) {
@@ -34,6 +38,10 @@ final class CommonTables {
         }
         enclosing.getContext().countTable(table);
         current = current.defineTable(name, () -> analyze(name));
+      }
+      if (with.RECURSIVE() != null) {
+        Scope complete = current;
+        definitions.replaceAll((_, definition) -> new Definition(definition.node(), complete));
       }
     }
     scope = current;
@@ -54,6 +62,19 @@ final class CommonTables {
   }
 
   private QueryBlock analyze(String name) {
+    if (!openNames.add(name)) {
+      throw SqlException.createUnsupported(
+          Objects.requireNonNull(definitions.get(name)).node(),
+          "mutual recursion between the tables of WITH");
+    }
+    try {
+      return analyzeDefinition(name);
+    } finally {
+      openNames.remove(name);
+    }
+  }
+
+  private QueryBlock analyzeDefinition(String name) {
     Definition definition = Objects.requireNonNull(definitions.get(name));
     CommonTableContext node = definition.node();
     if (!usedNames.add(name)) {

@@ -1,5 +1,7 @@
 package io.docfed.planner.sql;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.docfed.model.SqlState;
 import io.docfed.model.Suggestions;
 import io.docfed.model.expression.Expression;
@@ -55,9 +57,13 @@ record FromTable(
    */
   Expression comparePathParent(Scope scope, Expression identity) {
     Relation parent = Objects.requireNonNull(pathParent);
+    Expression parentIdentity = Objects.requireNonNull(parent.findIdentity());
     OutputColumn.Scalar column =
-        new OutputColumn.Scalar("", Objects.requireNonNull(parent.findIdentity()));
-    return Predicates.create("=", identity, scope.readValue(parent, parent.getValue(column)));
+        Streams.stream(Iterables.filter(parent.getColumns(), OutputColumn.Scalar.class))
+            .filter(scalar -> scalar.value().equals(parentIdentity))
+            .findFirst()
+            .orElseGet(() -> new OutputColumn.Scalar("", parentIdentity));
+    return Predicates.create("=", identity, scope.readValue(parent, column));
   }
 
   /** Resolves the tables of one scope. */

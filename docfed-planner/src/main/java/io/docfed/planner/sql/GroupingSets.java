@@ -2,8 +2,11 @@ package io.docfed.planner.sql;
 
 import com.google.common.collect.Sets;
 import io.docfed.model.SqlState;
+import io.docfed.model.expression.AggregateFunction;
+import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Expression.Call;
+import io.docfed.model.expression.Expression.Comparison;
 import io.docfed.model.expression.Expression.Literal;
 import io.docfed.model.expression.Expression.Parameter;
 import io.docfed.model.expression.ScalarFunction;
@@ -62,16 +65,21 @@ final class GroupingSets {
   }
 
   /**
-   * Hides from the analysis that a field is never NULL, which it would use to simplify {@code IS
-   * TRUE}. Constant folding restores the field.
+   * Hides a column's definition from the analysis, because a set may omit the column. It may then
+   * be NULL, and differ from a column with the same definition. Constant folding restores the
+   * value.
+   *
+   * @param columnNumber distinguishes the columns of one SELECT
    */
-  static Expression allowNull(Expression value) {
-    return value instanceof Parameter || value instanceof Literal
-        ? value
-        : new Call(
-            ScalarFunction.CASE,
-            List.of(Expression.TRUE, value, Expressions.createNull(value.type())),
-            value.type());
+  static Expression hideDefinition(Expression value, int columnNumber) {
+    Expression number = createInteger(columnNumber);
+    return new Call(
+        ScalarFunction.CASE,
+        List.of(
+            new Comparison(ComparisonOperator.EQUAL, number, number),
+            value,
+            Expressions.createNull(value.type())),
+        value.type());
   }
 
   static Expression analyzeTest(CallArguments arguments) {
@@ -134,7 +142,7 @@ final class GroupingSets {
       groupings.add(
           new Grouping(
               folded.keys().stream().filter(key -> set.contains(key.slot())).toList(),
-              folded.aggregates(),
+              listAggregates(folded, set),
               Expression.TRUE));
       List<Expression> values = new ArrayList<>();
       folded
@@ -165,6 +173,25 @@ final class GroupingSets {
             new PlanNode.Append<>(branches, slots), context.allocateSlot(DataType.BIGINT)),
         List.of(),
         grouping.having());
+  }
+
+  /** A set-returning key multiplies the rows of every set, so one that omits it still reads it. */
+  private List<Grouping.Aggregate> listAggregates(Grouping grouping, Set<Parameter> set) {
+    List<Grouping.Aggregate> aggregates = new ArrayList<>(grouping.aggregates());
+    for (Grouping.Key key : grouping.keys()) {
+      if (!set.contains(key.slot())
+          && context
+              .getOperatorCalls()
+              .contains(key.expression(), OperatorCalls.RowExpansion.class)) {
+        aggregates.add(
+            new Grouping.Aggregate(
+                AggregateFunction.COUNT,
+                false,
+                key.expression(),
+                context.allocateSlot(DataType.BIGINT)));
+      }
+    }
+    return aggregates;
   }
 
   /** The result has one bit for each argument, which is set if the row's set omits that key. */

@@ -49,6 +49,7 @@ final class Scope {
   private int outerReferenceCount;
   private int uncapturedReferenceCount;
   private boolean hasGroupingSets;
+  private final Map<Reference, Integer> columnNumbers = new HashMap<>();
   private List<NamedWindowContext> windows = List.of();
 
   /** A column of a relation. */
@@ -214,16 +215,23 @@ final class Scope {
         || (!capturesColumns() && getParent().sharesDocument(relation));
   }
 
-  /** Returns how this scope reads a value of a visible relation. */
-  Expression readValue(Relation relation, Expression value) {
+  /** Returns how this scope reads a column of a visible relation. */
+  Expression readValue(Relation relation, OutputColumn.Scalar column) {
     Scope scope = this;
     while (!scope.relations.contains(relation)) {
       if (scope.correlation != null && scope.capturesColumns()) {
-        return scope.correlation.capture(scope.getParent().readValue(relation, value));
+        return scope.correlation.capture(scope.getParent().readValue(relation, column));
       }
       scope = scope.getParent();
     }
-    return scope.hasGroupingSets ? GroupingSets.allowNull(substitute(value)) : substitute(value);
+    Expression value = substitute(relation.getValue(column));
+    return scope.hasGroupingSets
+        ? GroupingSets.hideDefinition(value, scope.getColumnNumber(new Reference(relation, column)))
+        : value;
+  }
+
+  private int getColumnNumber(Reference reference) {
+    return columnNumbers.computeIfAbsent(reference, _ -> columnNumbers.size());
   }
 
   /**
@@ -347,7 +355,7 @@ final class Scope {
               + reference.column().name()
               + " as an operand; use EXISTS or an aggregate over it");
     }
-    Expression value = readValue(reference.relation(), reference.relation().getValue(column));
+    Expression value = readValue(reference.relation(), column);
     if (!(value instanceof Expression.Leaf)) {
       context.countCopies(value, 1, node);
     }

@@ -1,5 +1,7 @@
 package io.docfed.planner.sql;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.docfed.model.SqlState;
 import io.docfed.model.expression.Expression;
@@ -29,7 +31,9 @@ import io.docfed.planner.sql.grammar.SqlParser.SingleColumnContext;
 import io.docfed.planner.sql.grammar.SqlParser.SortItemContext;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -53,6 +57,7 @@ final class SelectAnalyzer {
   private final List<SortKey> sortKeys = new ArrayList<>();
   private final List<ParserRuleContext> sortNodes = new ArrayList<>();
   private final List<Grouping> groupings = new ArrayList<>();
+  private final Map<Expression, Expression> constantsByColumn = new LinkedHashMap<>();
   private Expression having = Expression.TRUE;
   private @Nullable ParserRuleContext havingNode;
   private Expression limit = QueryBlock.NO_ROW_COUNT;
@@ -232,7 +237,8 @@ final class SelectAnalyzer {
     isDistinct = select.DISTINCT() != null && select.distinctOn == null;
     hasGroupBy = !select.groupBy.isEmpty();
     scope.setWindows(select.namedWindow());
-    if (select.groupBy.stream().anyMatch(GroupingSets::isSetList)) {
+    boolean hasSetList = select.groupBy.stream().anyMatch(GroupingSets::isSetList);
+    if (hasSetList) {
       scope.markGroupingSets();
       needsOperators = true;
     }
@@ -243,6 +249,9 @@ final class SelectAnalyzer {
         addAllColumns(
             ((AllColumnsContext) item).qualifier(), select.selectItem().size() == 1, item);
       }
+    }
+    if (hasSetList) {
+      hideConstantColumns();
     }
     context.addParameterUses(from.getWhereParameterUses());
     havingNode = select.having;
@@ -268,10 +277,23 @@ final class SelectAnalyzer {
     }
   }
 
+  /** A constant column may be a key that a set omits. Its negative number is no input column's. */
+  private void hideConstantColumns() {
+    for (int i = 0; i < columns.size(); i++) {
+      if (columns.get(i) instanceof OutputColumn.Scalar(String name, Literal value)) {
+        Expression hidden = GroupingSets.hideDefinition(value, -1 - i);
+        constantsByColumn.put(hidden, value);
+        columns.set(i, new OutputColumn.Scalar(name, hidden));
+      }
+    }
+  }
+
   private Parameter addGroupKey(ExpressionContext keyNode) {
     Expression key = findOutputReference(keyNode, false);
     if (key == null) {
-      return groupBy.addKey(new ExpressionAnalyzer(scope, null).analyzeTyped(keyNode));
+      Expression value = new ExpressionAnalyzer(scope, null).analyzeTyped(keyNode);
+      return groupBy.addKey(
+          Iterables.getFirst(Maps.filterValues(constantsByColumn, value::equals).keySet(), value));
     }
     if (Expressions.contains(key, groupBy::isAggregateSlot)) {
       throw SqlException.createInvalid(
@@ -433,7 +455,10 @@ final class SelectAnalyzer {
       identity = null;
     }
     BiFunction<Expression, ParserRuleContext, Expression> rewriter =
-        (expression, item) -> sets.resolveTests(groupBy.rewrite(expression, from.getJoins(), item));
+        (expression, item) -> {
+          Expression grouped = groupBy.rewrite(expression, from.getJoins(), item);
+          return sets.resolveTests(constantsByColumn.getOrDefault(grouped, grouped));
+        };
     rewriteOutputs(rewriter);
     distinctRank = distinctRank == null ? null : rewriter.apply(distinctRank, node);
     Grouping grouping =

@@ -216,6 +216,52 @@ final class CombinationGenerator {
             "SELECT to_date('126', 'YY'), to_date('600', 'YY'), to_date('2026 March 03', 'YYYY Month MM')"));
   }
 
+  /**
+   * Keys that are constants, equal to each other, or set-returning functions. PostgreSQL 15 does
+   * not sort by a constant key, so an outer query sorts.
+   */
+  static Stream<String> combineGroupingSetKeys() {
+    List<String> groupings =
+        List.of("ROLLUP (a, b)", "ROLLUP (b, a)", "CUBE (a, b)", "GROUPING SETS ((a), (b), ())");
+    return Streams.concat(
+        combine(
+            "SELECT * FROM (SELECT a, b, coalesce(a::text, 'total') c, grouping(a, b) g, count(*) FROM (%s) t GROUP BY %s) s ORDER BY g, a, b",
+            List.of(
+                "SELECT 'x' AS a, port AS b FROM dossiers",
+                "SELECT 2026 AS a, 2026 AS b FROM dossiers",
+                "SELECT port AS a, port AS b FROM dossiers",
+                "SELECT port AS a, port AS b FROM dossiers ORDER BY dossier_id LIMIT 20",
+                "SELECT a, port AS b FROM dossiers, (VALUES (true)) v (a)",
+                "SELECT d.dossier_id AS a, l.dossier_id AS b FROM dossiers d JOIN line_items l ON l.dossier_id = d.dossier_id WHERE d.dossier_id < 40"),
+            groupings),
+        combine(
+            "SELECT * FROM (SELECT %s AS a, port AS b, 'x' AS c, count(*), sum(declared_value) FROM dossiers GROUP BY %s) s ORDER BY a, b, 4",
+            List.of(
+                "'x'",
+                "7",
+                "DATE '2026-01-01'",
+                "unnest(ARRAY[carrier, 'any', NULL])",
+                "generate_series(1, dossier_id % 3)",
+                "upper(unnest(ARRAY['a', carrier]))"),
+            groupings),
+        Stream.of(
+            "SELECT * FROM (SELECT '2026-01-01'::date, port, count(*) FROM dossiers GROUP BY ROLLUP ('2026-01-01'::date, port)) s ORDER BY 1, 2",
+            "SELECT a, count(*) FROM (SELECT 'x' AS a FROM dossiers) t GROUP BY ROLLUP (a) HAVING a IS NULL",
+            "SELECT d.dossier_id AS a, l.dossier_id AS b, count(*) FROM dossiers d JOIN line_items l ON l.dossier_id = d.dossier_id WHERE d.dossier_id < 40 GROUP BY ROLLUP (d.dossier_id, l.dossier_id) ORDER BY 1, 2",
+            "SELECT d.dossier_id, count(*) FROM dossiers d JOIN line_items l USING (dossier_id) GROUP BY ROLLUP (dossier_id) ORDER BY 1",
+            "SELECT NULL, port, count(*) FROM dossiers GROUP BY ROLLUP (port) UNION ALL SELECT 1, 'x', 1 ORDER BY 1, 2, 3",
+            "WITH RECURSIVE a AS (SELECT count(*) AS n FROM payments), payments AS (SELECT 1) SELECT n FROM a"));
+  }
+
+  static Stream<String> combineTimeTemplates() {
+    return combine(
+        "SELECT to_timestamp('2026%2$s11-14%1$s15:06', 'YYYY%4$sMM-DD%3$sHH24:MI')::text",
+        List.of("T", " ", "  ", " T", " T ", "_"),
+        List.of("-", " ", " - "),
+        List.of("\"T\"", "\"T\" ", " \"T\"", "\"at\"", "\"-\"", "\" \""),
+        List.of("-", " ", "--", "\"x\""));
+  }
+
   /** The days are 2026-03-29 and 2026-11-01, when some zones skip or repeat midnight. */
   static Stream<String> combineDatesWithInstants() {
     return Streams.concat(

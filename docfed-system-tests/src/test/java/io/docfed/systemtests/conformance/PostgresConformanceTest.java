@@ -168,6 +168,7 @@ class PostgresConformanceTest {
         argumentSet("joins", "UTC", CombinationGenerator.combineJoins()),
         argumentSet("guards", "UTC", CombinationGenerator.combineGuardedDivisions()),
         argumentSet("group keys", "UTC", CombinationGenerator.combineGroupKeys()),
+        argumentSet("grouping set keys", "UTC", CombinationGenerator.combineGroupingSetKeys()),
         argumentSet("list types", "UTC", CombinationGenerator.combineListTypes()),
         argumentSet("union types", "UTC", CombinationGenerator.combineUnionTypes()),
         argumentSet("floats", "UTC", CombinationGenerator.combineFloats()),
@@ -196,6 +197,41 @@ class PostgresConformanceTest {
       }
     }
     assertions.assertAll();
+  }
+
+  @Test
+  void timeTemplatesGiveTheSameTimeOrAnError() throws SQLException {
+    Session session = new Session("UTC", true, false);
+    SoftAssertions assertions = new SoftAssertions();
+    for (String sql : CombinationGenerator.combineTimeTemplates().toList()) {
+      List<List<String>> expected;
+      try {
+        expected = systems.queryPostgres(sql, session);
+      } catch (SQLException _) {
+        assertions
+            .assertThatCode(() -> systems.assertBothRefuse(sql, session))
+            .as(sql)
+            .doesNotThrowAnyException();
+        continue;
+      }
+      assertions
+          .assertThatCode(
+              () ->
+                  assertThat(systems.queryDocfed(GeneratedStatement.of(sql), 10, session))
+                      .isEqualTo(expected))
+          .as(sql)
+          .doesNotThrowAnyException();
+    }
+    assertions.assertAll();
+  }
+
+  /** PostgreSQL 15 overflows too, so the buckets are those of exact arithmetic. */
+  @Test
+  void widthBucketOfExtremeDoublesIsWithinTheCount() {
+    String sql =
+        "SELECT width_bucket(0::float8, -1.7e308, 1.7e308, 5), width_bucket(1e308::float8, 0, 1.5e308, 5), width_bucket(0::float8, -1e100, 1, 5), width_bucket(1e308::float8, 1.7e308, -1.7e308, 5), power(-1::float8, 'Infinity')::text";
+    assertThat(systems.queryDocfed(GeneratedStatement.of(sql), 10, EDGE_CASE_SESSION))
+        .containsExactly(List.of("3", "4", "5", "2", "1"));
   }
 
   @Test
