@@ -30,7 +30,7 @@ With about 60,000 more lines of code and tests, two runs took 14 min 44 s and 13
 
 ## Intermittent failures
 
-Each cause but the last was confirmed by forcing it. No workload, seed or limit changed.
+One run of the whole suite beside other builds and clusters, at a load average of 110 to 175, took 28 minutes, and only the last test below failed. Each cause but the last was confirmed by forcing it. No workload, seed or limit changed.
 
 | Test | Cause | Forced by | Change |
 |---|---|---|---|

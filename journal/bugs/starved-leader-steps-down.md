@@ -10,6 +10,6 @@ Fixed.
 
 **Fix.** A leader keeps its term for 5 s without a majority's answers, and grants no pre-vote. No read uses a lease, so no safety property depends on that time. Followers replace a dead or cut-off leader by their own timers, as before.
 
-**Test.** `ProcessFaultTest.leaderKeepsItsTermWhileItsOnlyFollowerIsSlow` failed without the fix. It is skipped if the machine stretches its pause beyond 5 s.
+**Test.** `ProcessFaultTest.leaderKeepsItsTermWhileItsOnlyFollowerIsSlow` failed without the fix. It is skipped if the machine stretches its pause beyond 5 s. Beside the 16 busy loops, the first test then passed in three runs of three.
 
 **Cost.** A leader that is cut off calls itself the leader for up to 5 s in its own status. Two starved followers can still depose a leader together, until the election timeout has backed off.

@@ -166,9 +166,10 @@ testInBrowser(
     const [row] = parseCsv(csv.text, { columns: true });
     assert.deepEqual(
       [row.dossier_id, row.mrn, row.status, row.declared_value, row.container_number, row.line_items_count],
-      [id, mrn, "RELEASED", "-0.10", "", "1"],
+      [id, `'${mrn}`, "RELEASED", "-0.10", "", "1"],
     );
     assert.equal(row.transport_mode, "0101");
+    await waitForText(page, "1 cell that a spreadsheet would run");
     const workbook = await downloadFile(page, "Download XLSX");
     assert.match(workbook.name, /^dossiers-snapshot-\d+\.xlsx$/);
     const [headings, values] = readWorkbook(workbook.path).Rows;

@@ -83,9 +83,6 @@ class ExportTest {
       textBlock =
           """
           codes.xlsx     | read_excel(path, dtype=object)
-          codes.csv      | read_csv(path, dtype=str)
-          codes.CSV.gz   | read_csv(path, dtype=str)
-          codes.tsv      | read_table(path, dtype=str)
           codes.json     | read_json(path, dtype=False)
           codes.jsonl.gz | read_json(path, dtype=False, lines=True)
           """)
@@ -95,6 +92,24 @@ class ExportTest {
     assertThat(runPython(file, "pandas." + reader + "['code'].tolist()"))
         .map(JsonNode::textValue)
         .isEqualTo(CODES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "codes.csv, raw-csv, read_csv",
+    "codes.CSV.gz, raw-csv, read_csv",
+    "codes.tsv, tsv, read_table"
+  })
+  void pandasReadsCsvCodesUnchangedExceptForFormulasByDefault(
+      String fileName, String rawFormat, String reader) throws Exception {
+    String expression = "pandas." + reader + "(path, dtype=str)['code'].tolist()";
+
+    assertThat(runPython(exportQuery(fileName, CODE_QUERY, "--format", rawFormat), expression))
+        .map(JsonNode::textValue)
+        .isEqualTo(CODES);
+    assertThat(runPython(exportQuery(fileName, CODE_QUERY), expression))
+        .map(JsonNode::textValue)
+        .isEqualTo(CODES.stream().map(code -> code.replaceFirst("^[=@]", "'$0")).toList());
   }
 
   @ParameterizedTest
@@ -224,9 +239,10 @@ class ExportTest {
     assertThat(runCommand("history", List.of("100")).requireSuccess()).hasLineCount(30);
   }
 
-  private static Path exportQuery(String fileName, String sql) {
+  private static Path exportQuery(String fileName, String sql, String... options) {
     Path file = directory.resolve(fileName);
     List<String> arguments = listArguments("sql", List.of("-o", file.toString(), sql));
+    arguments.addAll(List.of(options));
     assertThat(Main.run(arguments.toArray(String[]::new))).isZero();
     return file;
   }

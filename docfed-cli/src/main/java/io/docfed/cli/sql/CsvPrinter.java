@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.io.FileBackedOutputStream;
-import io.docfed.mediator.load.CsvDialect;
 import io.docfed.model.json.JsonNulls;
 import io.docfed.model.schema.DataType;
 import java.io.FilterWriter;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Prints RFC 4180 CSV. Text is always quoted, NULL is an empty cell without quotes, and a
@@ -27,7 +27,7 @@ final class CsvPrinter implements RowPrinter {
 
   private final Writer output;
   private final String delimiter;
-  private final boolean protectsText;
+  private final Predicate<String> needsEscape;
   private final List<String> columns = new ArrayList<>();
   private Map<String, String> typesByColumn = Map.of();
 
@@ -39,12 +39,13 @@ final class CsvPrinter implements RowPrinter {
 
   private boolean hasHeader;
   private long truncationCount;
+  private long escapedCellCount;
 
-  /** With protectsText, text that a spreadsheet would alter gets a leading apostrophe. */
-  CsvPrinter(Writer output, String delimiter, boolean protectsText) {
+  /** Text for which needsEscape holds gets a leading apostrophe. */
+  CsvPrinter(Writer output, String delimiter, Predicate<String> needsEscape) {
     this.output = output;
     this.delimiter = delimiter;
-    this.protectsText = protectsText;
+    this.needsEscape = needsEscape;
   }
 
   @Override
@@ -92,6 +93,11 @@ final class CsvPrinter implements RowPrinter {
   @Override
   public long getUnmarkedTruncationCount() {
     return truncationCount;
+  }
+
+  @Override
+  public long getEscapedCellCount() {
+    return escapedCellCount;
   }
 
   /** Every row has its keys in one order, but a document in a partial answer may lack _version. */
@@ -165,7 +171,11 @@ final class CsvPrinter implements RowPrinter {
   }
 
   private void writeText(String text, Writer target) throws IOException {
-    target.write((protectsText && CsvDialect.needsEscape(text)) ? "\"'" : "\"");
+    target.write('"');
+    if (needsEscape.test(text)) {
+      target.write('\'');
+      escapedCellCount++;
+    }
     target.write(text.replace("\"", "\"\""));
     target.write('"');
   }

@@ -1,8 +1,10 @@
 package io.docfed.cli.sql;
 
 import com.google.common.base.Ascii;
+import io.docfed.mediator.load.CsvDialect;
 import java.io.Writer;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The formats in which rows are printed. */
 enum OutputFormat {
@@ -41,13 +43,16 @@ enum OutputFormat {
         "the format must be one of " + List.of(values()) + ", not \"" + name + "\"");
   }
 
-  RowPrinter createPrinter(Writer output) {
+  /** With escapesFormulas, even the formats of unchanged values mark text that would be run. */
+  RowPrinter createPrinter(Writer output, boolean escapesFormulas) {
+    Predicate<String> needsEscape = text -> escapesFormulas && CsvDialect.isFormula(text);
     return switch (this) {
       case TABLE -> new TablePrinter(output);
       case JSON -> new JsonLinesPrinter(output);
       case JSON_ARRAY -> new JsonArrayPrinter(output);
-      case CSV, RAW_CSV -> new CsvPrinter(output, ",", this == CSV);
-      case TSV -> new CsvPrinter(output, "\t", false);
+      case CSV -> new CsvPrinter(output, ",", CsvDialect::needsEscape);
+      case RAW_CSV -> new CsvPrinter(output, ",", needsEscape);
+      case TSV -> new CsvPrinter(output, "\t", needsEscape);
       case XLSX, PARQUET, ARROW, ARROW_STREAM ->
           throw new IllegalStateException("the format " + this + " is not text");
     };

@@ -12,8 +12,13 @@ interface RowPrinter {
   /** The keys that only some rows have, which are notes on a row and not columns. */
   Set<String> ANNOTATIONS = Set.of("_truncated", "_missing", JsonNulls.KEY);
 
-  /** Gives the name of each column's type, before the first row. */
+  /** Gives the name of each column's type, before the first row. A collection has none. */
   default void setColumnTypes(Map<String, String> typesByColumn) {}
+
+  /** Returns how many cells have been given an apostrophe. */
+  default long getEscapedCellCount() {
+    return 0;
+  }
 
   /** Consumes the object that the parser is at the start of. */
   void printRow(JsonParser row) throws IOException;

@@ -102,7 +102,7 @@ final class StatementRunner {
     ObjectNode request =
         options.createRequest(sql).put("page_size", Long.MAX_VALUE).put("describe_columns", true);
     try (JsonParser body = MAPPER.createParser(sendRequest("/v1/query", request, sql).body())) {
-      return printRows(body, format.createPrinter(output), output, sql);
+      return printRows(body, format.createPrinter(output, options.format == null), output, sql);
     }
   }
 
@@ -121,7 +121,7 @@ final class StatementRunner {
     return response;
   }
 
-  /** Returns the response's other fields, with row_count and truncated_row_count. */
+  /** Returns the response's other fields, with the counts of rows, truncations and escapes. */
   private JsonNode printRows(JsonParser body, RowPrinter printer, Writer output, String sql)
       throws IOException {
     ObjectNode summary = MAPPER.createObjectNode();
@@ -139,6 +139,7 @@ final class StatementRunner {
             summary
                 .path("columns")
                 .valueStream()
+                .filter(column -> column.hasNonNull("type"))
                 .collect(
                     Collectors.toMap(
                         column -> column.path("name").asText(),
@@ -164,6 +165,7 @@ final class StatementRunner {
     checkSuccess(200, summary, sql);
     return summary
         .put("row_count", rowCount)
+        .put("escaped_cell_count", printer.getEscapedCellCount())
         .put("truncated_row_count", printer.getUnmarkedTruncationCount());
   }
 
@@ -193,6 +195,14 @@ final class StatementRunner {
           "WARNING: --max-collection-size truncated collections in %,d of %,d rows. The json format marks them with _truncated.%n",
           truncationCount,
           rowCount);
+    }
+    long escapedCellCount = summary.path("escaped_cell_count").asLong();
+    if (escapedCellCount > 0 && options.format == null) {
+      messages.printf(
+          Locale.ROOT,
+          "WARNING: %,d %s that a spreadsheet would run as a formula got a leading apostrophe. --format raw-csv or tsv writes text unchanged.%n",
+          escapedCellCount,
+          escapedCellCount == 1 ? "cell" : "cells");
     }
     if (isTerminal || options.output != null) {
       messages.printf(

@@ -2,7 +2,9 @@ package io.docfed.cli.sql;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.docfed.model.json.JsonNulls;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ final class TablePrinter implements RowPrinter {
   private final Writer output;
   private final Map<String, Integer> widths = new LinkedHashMap<>();
   private final List<Map<String, Cell>> block = new ArrayList<>();
+  private Map<String, String> typesByColumn = Map.of();
   private int blockCharacterCount;
   private int headerColumnCount;
 
@@ -49,11 +52,24 @@ final class TablePrinter implements RowPrinter {
   }
 
   @Override
+  public void setColumnTypes(Map<String, String> typesByColumn) {
+    this.typesByColumn = typesByColumn;
+  }
+
+  @Override
   public void printRow(JsonParser row) throws IOException {
     Map<String, Cell> cells = new HashMap<>();
     while (row.nextToken() == JsonToken.FIELD_NAME) {
       String name = escapeControlCharacters(row.currentName());
-      Cell cell = readCell(row);
+      if (name.equals(JsonNulls.KEY)) {
+        row.nextToken();
+        JsonNulls.readNames(row)
+            .forEach(
+                column ->
+                    cells.put(escapeControlCharacters(column), new Cell(JsonNulls.VALUE, false)));
+        continue;
+      }
+      Cell cell = readCell(row, typesByColumn.containsKey(row.currentName()));
       cells.put(name, cell);
       widths.computeIfAbsent(name, _ -> new Cell(name, false).getWidth());
       widths.merge(name, Math.min(cell.getWidth(), MAX_COLUMN_WIDTH), Math::max);
@@ -80,9 +96,10 @@ final class TablePrinter implements RowPrinter {
     blockCharacterCount = 0;
   }
 
-  private static Cell readCell(JsonParser row) throws IOException {
+  /** A collection, which has no type, is shown as its item count. */
+  private static Cell readCell(JsonParser row, boolean hasType) throws IOException {
     JsonToken token = row.nextToken();
-    if (token == JsonToken.START_ARRAY) {
+    if (token == JsonToken.START_ARRAY && !hasType) {
       long itemCount = 0;
       while (row.nextToken() != JsonToken.END_ARRAY) {
         row.skipChildren();
@@ -92,7 +109,11 @@ final class TablePrinter implements RowPrinter {
     }
     String text =
         switch (token) {
-          case START_OBJECT -> row.readValueAsTree().toString();
+          case START_OBJECT, START_ARRAY -> {
+            StringWriter json = new StringWriter();
+            JsonLinesPrinter.copyStructure(row, json);
+            yield json.toString();
+          }
           case VALUE_NULL -> "NULL";
           default -> row.getText();
         };

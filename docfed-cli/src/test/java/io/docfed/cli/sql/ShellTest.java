@@ -23,6 +23,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.impl.DumbTerminal;
 import org.junit.jupiter.api.AfterEach;
@@ -88,6 +90,40 @@ class ShellTest {
             "-----------------+----------+-------------+-------+--------+-------------------",
             "9007199254740993 |        4 | =1+\"1\"      | -0.50 | 1 item |",
             "               2 |          | 漢\\u001B[2J | NULL  | NULL   | {\"lines\":[\"east\"]}");
+  }
+
+  @Test
+  void aTableShowsArraysAndJsonAsTheyAre() throws Exception {
+    response =
+        """
+        {"columns":[{"name":"a","type":"VARCHAR[]"},{"name":"j","type":"JSON"},{"name":"n","type":"JSON"},{"name":"lines","type":null}],\
+        "rows":[{"a":["P1","P2"],"j":{"x":12345678901234567.890},"n":null,"lines":[{}],"_json_nulls":{"n":true}}],"complete":true}""";
+
+    assertThat(run(OutputFormat.TABLE).lines().map(line -> line.replaceAll(" +", " ")))
+        .startsWith("a | j | n | lines")
+        .endsWith("[\"P1\",\"P2\"] | {\"x\":12345678901234567.890} | null | 1 item");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"out.csv", "out.tsv"})
+  void aCsvFileEscapesOnlyFormulasByDefault(String fileName) throws Exception {
+    List<String> formulas = List.of("=1+1", " @SUM(A1)", "-1+cmd|x", "+A1", "\t=1");
+    List<String> others = List.of("0101", "-12.50", "+4930123", "'=1", "a=b", "-", "1e5");
+    response =
+        createResponse(
+            Stream.concat(formulas.stream(), others.stream())
+                .map(text -> MediatorClient.createObject().put("t", text).toString())
+                .collect(Collectors.joining(",")));
+    options.output = directory.resolve(fileName);
+
+    run(null);
+
+    assertThat(Files.readAllLines(options.output).stream().skip(1))
+        .containsExactlyElementsOf(
+            Stream.concat(formulas.stream().map(text -> "'" + text), others.stream())
+                .map(text -> '"' + text + '"')
+                .toList());
+    assertThat(messages.toString()).contains("5 cells");
   }
 
   @Test

@@ -24,8 +24,18 @@ public enum CsvDialect {
   private static final String ALTERED_NUMBER =
       "(?!(0|[1-9]\\d{0,10}+)\\s*+$)\\(?+\\p{Sc}?+(\\d{1,3}([.,]\\d{3}){1,6}([.,]\\d*+)?|\\d++([.,]\\d*+)?+|[.,]\\d++)([eE][+-]?\\d++)?+\\h?+[%\\p{Sc}]?+\\)?+";
 
+  private static final String FORMULA_START = "[\\t\\r\\n]|\\s*+[=+\\-@＝＋－＠]";
+
   private static final Pattern NEEDS_ESCAPE =
-      Pattern.compile("'*+([\\t\\r\\n]|\\s*+[=+\\-@＝＋－＠]|\\s*+" + ALTERED_NUMBER + "\\s*+$)");
+      Pattern.compile("'*+(" + FORMULA_START + "|\\s*+" + ALTERED_NUMBER + "\\s*+$)");
+
+  private static final Pattern FORMULA =
+      Pattern.compile("(?![+-][\\d.,]*+\\z)(" + FORMULA_START + ")");
+
+  /** Returns whether a spreadsheet would run the text. A number with a sign is no formula. */
+  public static boolean isFormula(String text) {
+    return FORMULA.matcher(text).lookingAt();
+  }
 
   /**
    * Returns whether a spreadsheet would run text as a formula, or turn it into a number with other

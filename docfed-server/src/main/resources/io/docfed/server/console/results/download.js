@@ -12,8 +12,11 @@ const URL_LIFETIME_MILLIS = 60_000;
 const MAX_NAMED_SOURCES = 5;
 const ROWS_START = '"rows":[';
 
+/** Text that a spreadsheet would run. A number with a sign is no formula. */
+const FORMULA = /^(?![+-][\d.,]*$)([\t\r\n]|\s*[=+\-@＝＋－＠])/;
+
 /** @param {string} text */
-function formatCsvText(text) {
+function quoteCsvText(text) {
   return `"${text.replaceAll('"', '""')}"`;
 }
 
@@ -26,8 +29,8 @@ function formatPartialSuffix(unreachableSources) {
     : `-without-${names.join("-")}${otherCount > 0 ? `-and-${otherCount}-more` : ""}-partial`;
 }
 
-/** @param {ResultRow} row @param {ResultColumn} column */
-function formatCsvCell(row, { name, type }) {
+/** @param {ResultRow} row @param {ResultColumn} column @param {(text: string) => string} formatCsvText */
+function formatCsvCell(row, { name, type }, formatCsvText) {
   if (row._missing?.[name]) {
     return "#N/A";
   } else if (row._json_nulls?.[name]) {
@@ -35,7 +38,7 @@ function formatCsvCell(row, { name, type }) {
   } else if (row[name] === null || row[name] === undefined) {
     return "";
   } else if (type !== null && isStructuredType(type)) {
-    return formatCsvText(JSON.stringify(row[name]));
+    return quoteCsvText(JSON.stringify(row[name]));
   }
   return type === null ? getItemCount(row, name) : type === "VARCHAR" ? formatCsvText(row[name]) : row[name];
 }
@@ -51,15 +54,22 @@ async function readKeepingRowsText(response) {
   return { ...JSON.parse(text), rowsText: text.slice(start, text.lastIndexOf('],"snapshot":')) };
 }
 
-/** @param {ResultColumn[]} columns */
-function createCsvFormat(columns) {
+/** @param {ResultColumn[]} columns @param {() => void} onEscape is called for each cell that gets an apostrophe */
+function createCsvFormat(columns, onEscape) {
+  /** @param {string} text */
+  function formatCsvText(text) {
+    if (!FORMULA.test(text)) return quoteCsvText(text);
+    onEscape();
+    return quoteCsvText(`'${text}`);
+  }
   const headings = columns.map(({ name, type }) => formatCsvText(type === null ? `${name}_count` : name));
   return {
     options: { page_size: ROW_PAGE_SIZE, max_collection_size: 0 },
     readBody: undefined,
     start: headings.join(","),
     /** @param {ResultPage} page */
-    formatRows: ({ rows }) => rows.map((row) => `\r\n${columns.map((column) => formatCsvCell(row, column)).join(",")}`),
+    formatRows: ({ rows }) =>
+      rows.map((row) => `\r\n${columns.map((column) => formatCsvCell(row, column, formatCsvText)).join(",")}`),
     separator: "",
     end: "\r\n",
   };
@@ -117,7 +127,8 @@ function readBinaryFile(extension, request, signal) {
 }
 
 /**
- * Saves nothing unless every page arrives. Returns the sources that the file lacks.
+ * Saves nothing unless every page arrives. Returns the sources that the file lacks, and how many
+ * formulas were escaped.
  * @param {object} download
  * @param {"xlsx" | "csv" | "json" | "parquet" | "arrow"} download.extension
  * @param {string} download.baseName
@@ -128,9 +139,11 @@ function readBinaryFile(extension, request, signal) {
  * @param {(rowCount: number) => void} download.onProgress
  */
 export async function downloadResult({ extension, baseName, request, columns, user, signal, onProgress }) {
-  const createFormat = extension === "csv" ? createCsvFormat : createJsonFormat;
+  let escapedCellCount = 0;
+  const createFormat = () =>
+    extension === "csv" ? createCsvFormat(columns, () => escapedCellCount++) : createJsonFormat(columns);
   const { file, unreachableSources } = await (extension === "csv" || extension === "json"
-    ? readTextFile(createFormat(columns), request, signal, onProgress)
+    ? readTextFile(createFormat(), request, signal, onProgress)
     : readBinaryFile(extension, request, signal));
   if (JSON.stringify(await callApi("me", { signal })) !== JSON.stringify(user)) {
     throw new Error("Your rights have changed since this result was read. Run the query again.");
@@ -139,5 +152,5 @@ export async function downloadResult({ extension, baseName, request, columns, us
   const download = `${baseName}${formatPartialSuffix(unreachableSources)}.${extension}`;
   createElement("a", { href, download }).click();
   setTimeout(() => URL.revokeObjectURL(href), URL_LIFETIME_MILLIS);
-  return unreachableSources;
+  return { unreachableSources, escapedCellCount };
 }

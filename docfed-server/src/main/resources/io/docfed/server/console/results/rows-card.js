@@ -13,11 +13,18 @@ const COUNT_PAGE_SIZE = 10_000;
 
 const DOWNLOAD_HINTS = {
   xlsx: "For spreadsheets.",
-  csv: "For programs. A spreadsheet would change codes, and run text as formulas.",
+  csv: "For programs. A spreadsheet would change codes. Text that it would run gets an apostrophe.",
   json: "For programs, with whole documents.",
   parquet: "For pandas and DuckDB, with types and whole documents.",
   arrow: "Like Parquet, but uncompressed. Also known as Feather.",
 };
+
+/** @param {number} cellCount */
+function describeEscapes(cellCount) {
+  return cellCount === 0
+    ? ""
+    : `${formatCount(cellCount)} ${cellCount === 1 ? "cell" : "cells"} that a spreadsheet would run as a formula got a leading apostrophe.`;
+}
 
 /** @param {ResultPage} page */
 function describeWork({ stats, snapshot }) {
@@ -61,6 +68,7 @@ export function createRowsCard({
     createElement("div.bar"),
     createElement("div.bar.footer"),
   ];
+  const escapeNotice = createElement("span.muted", { role: "status" });
   let shownCount = 0;
   /** @type {number | undefined} */
   let totalCount;
@@ -139,11 +147,11 @@ export function createRowsCard({
   function createDownloadButton(extension) {
     const download = { extension, baseName: `${schema.type}-snapshot-${firstPage.snapshot}`, columns, user };
     const button = createButton(`Download ${extension.toUpperCase()}`, () =>
-      runTask(downloadSlot, "Downloading…", async (taskSignal, onProgress) =>
-        showUnreachableSources(
-          await downloadResult({ ...download, request: snapshotRequest, signal: taskSignal, onProgress }),
-        ),
-      ),
+      runTask(downloadSlot, "Downloading…", async (taskSignal, onProgress) => {
+        const saved = await downloadResult({ ...download, request: snapshotRequest, signal: taskSignal, onProgress });
+        showUnreachableSources(saved.unreachableSources);
+        escapeNotice.textContent = describeEscapes(saved.escapedCellCount);
+      }),
     );
     return Object.assign(button, { title: DOWNLOAD_HINTS[extension] });
   }
@@ -162,6 +170,7 @@ export function createRowsCard({
   const toolbar = [
     countSlot,
     createElement("span.muted", describeWork(firstPage)),
+    escapeNotice,
     firstPage.unversioned_sources &&
       createElement("span.badge", `read without a snapshot: ${firstPage.unversioned_sources.join(", ")}`),
     createElement("div.bar.trailing", navigator.clipboard && createCopyLinkButton(), shownCount > 0 && downloadSlot),
