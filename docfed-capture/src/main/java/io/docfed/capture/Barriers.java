@@ -11,7 +11,10 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +28,14 @@ final class Barriers {
   private final String prefix =
       HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + "/";
 
-  /** For each barrier that has not arrived, the time before it was emitted. */
-  private final NavigableMap<Long, LeaderTime> timesByNumber = new TreeMap<>();
+  /** A call of {@link ChangeStream#verifyPrimary}, and the time before it. */
+  private record PrimaryCheck(LeaderTime time, CompletableFuture<Boolean> result) {}
+
+  /** For each barrier that has not arrived, the time of the last check before it that passed. */
+  private final NavigableMap<Long, Optional<LeaderTime>> timesByNumber = new TreeMap<>();
+
+  private @Nullable PrimaryCheck runningCheck;
+  private Optional<LeaderTime> verifiedTime = Optional.empty();
 
   private long lastNumber;
   private long requiredNumber;
@@ -39,8 +48,12 @@ final class Barriers {
   }
 
   void emitIfDue() {
-    if (lastNumber == 0
-        || environment.clock().getAsLong() - lastEmissionNanos >= INTERVAL.toNanos()) {
+    if (runningCheck == null
+        && (lastNumber == 0
+            || environment.clock().getAsLong() - lastEmissionNanos >= INTERVAL.toNanos())) {
+      runningCheck = startCheck();
+    }
+    if (runningCheck != null && (lastNumber == 0 || runningCheck.result().isDone())) {
       emitBarrier();
     } else if (attempts.needsBarrier()) {
       emitUntimedBarrier();
@@ -58,10 +71,29 @@ final class Barriers {
   /** Returns the token. */
   @CanIgnoreReturnValue
   String emitBarrier() {
-    lastEmissionNanos = environment.clock().getAsLong();
-    timesByNumber.put(lastNumber + 1, readLeaderTime());
+    PrimaryCheck check = runningCheck == null ? startCheck() : runningCheck;
+    runningCheck = check;
+    // A first load should not commit without a time.
+    if (check.result().isDone() || lastNumber == 0) {
+      runningCheck = null;
+      verifiedTime = awaitResult(check) ? Optional.of(check.time()) : verifiedTime;
+    }
+    timesByNumber.put(lastNumber + 1, verifiedTime);
     emitUntimedBarrier();
     return prefix + lastNumber;
+  }
+
+  private PrimaryCheck startCheck() {
+    lastEmissionNanos = environment.clock().getAsLong();
+    return new PrimaryCheck(readLeaderTime(), stream.verifyPrimary());
+  }
+
+  private static boolean awaitResult(PrimaryCheck check) {
+    try {
+      return check.result().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof DocfedException cause ? cause : e;
+    }
   }
 
   private void emitUntimedBarrier() {
@@ -96,8 +128,8 @@ final class Barriers {
       return null;
     }
     attempts.receiveBarrier(number);
-    Map.Entry<Long, LeaderTime> newest = timesByNumber.floorEntry(number);
+    Map.Entry<Long, Optional<LeaderTime>> newest = timesByNumber.floorEntry(number);
     timesByNumber.headMap(number, true).clear();
-    return newest == null ? null : newest.getValue();
+    return newest == null ? null : newest.getValue().orElse(null);
   }
 }

@@ -154,6 +154,48 @@ class HiddenFieldProbeTest {
   }
 
   @Test
+  void refusesWriteWhoseTriggerCanReadAHiddenFieldOfAnotherDatabaseSource() throws Exception {
+    postgres.getServer().execute("postgres", "CREATE DATABASE joint");
+    postgres
+        .getServer()
+        .execute(
+            "joint",
+            """
+            CREATE TABLE orders (id bigint PRIMARY KEY, amount bigint NOT NULL);
+            CREATE TABLE credits (id bigint, n integer, credit bigint NOT NULL, PRIMARY KEY (id, n));
+            INSERT INTO orders VALUES (1, 0); INSERT INTO credits VALUES (1, 1, 50);
+            CREATE FUNCTION check_amount() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+              IF NEW.amount > (SELECT sum(credit) FROM credits) THEN RAISE 'too high'; END IF; RETURN NEW; END $$;
+            CREATE TRIGGER probe BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION check_amount()""");
+    ObjectNode config =
+        parseYaml(
+            """
+            document: orders
+            identity: {id: BIGINT}
+            fields: {amount: BIGINT}
+            collections: {credits: {n: INTEGER, credit: BIGINT}, notes: {n: INTEGER}}
+            sources:
+              shop: {view: "SELECT id, amount FROM orders", store: {type: postgresql}}
+              bank: {view: "SELECT id, credits FROM orders", read_only: true, store: {type: postgresql}}
+              office: {view: "SELECT id, notes FROM orders"}""");
+    for (String name : List.of("shop", "bank")) {
+      config
+          .withObject("/sources/" + name + "/store")
+          .set("options", Json.MAPPER.valueToTree(postgres.getServer().getStoreOptions("joint")));
+    }
+    try (LocalFederation joint = LocalFederation.start(config, List.of(), 1)) {
+      ApiClient admin = joint.getClient(0);
+      assertIndistinguishable(
+          admin.defineUser("anna", parseYaml("{role: officer, hidden_fields: [credits]}")),
+          SET_AMOUNT,
+          "orders.probe");
+      ApiClient unrelated =
+          admin.defineUser("bert", parseYaml("{role: officer, hidden_fields: [notes]}"));
+      sendPreview(unrelated, 1, SET_AMOUNT.formatted(7)).requireSuccess();
+    }
+  }
+
+  @Test
   void runsATrustedRule() throws Exception {
     ObjectNode policy = parseYaml(POLICY);
     policy.putArray("trusted_rules").add("lines.checked");

@@ -263,7 +263,12 @@ public final class BatchComparison {
         deleteItems(id, view, cursor, itemKey);
       }
       Row before = itemKey == null ? null : cursor.takeItem(itemKey);
-      addChange(id, view, before, resolveRow(key, rows.next().getValue(), before, view));
+      // After a range tombstone, the mirror's row with that key is another row of the database.
+      addChange(
+          id,
+          view,
+          before,
+          resolveRow(key, rows.next().getValue(), isReplaced ? null : before, view));
     }
     if (isReplaced) {
       deleteItems(id, view, cursor, null);

@@ -18,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,9 +119,14 @@ final class WriteRuleCheck {
   }
 
   private List<WriteRule> readRules(Source source) {
-    if (!source.hasOwnerRows()
-        || source.views().stream()
-            .allMatch(view -> view.fields().stream().allMatch(guard::isVisible))) {
+    // A rule can reach any external database, but no embedded store.
+    Set<Field> reachableFields =
+        context.federation().getSources().stream()
+            .filter(Source::hasOwnerRows)
+            .flatMap(other -> other.views().stream())
+            .flatMap(view -> view.fields().stream())
+            .collect(Collectors.toSet());
+    if (!source.hasOwnerRows() || reachableFields.stream().allMatch(guard::isVisible)) {
       return List.of();
     }
     SourceCalls<List<WriteRule>> calls = new SourceCalls<>();
@@ -132,6 +139,12 @@ final class WriteRuleCheck {
                 snapshot,
                 Deadline.after(PageFetcher.CALL_TIMEOUT)));
     return Iterables.getOnlyElement(calls.awaitAll()).stream()
+        .map(
+            rule ->
+                new WriteRule(
+                    rule.name(),
+                    rule.triggeringFields(),
+                    rule.inputFields().stream().filter(reachableFields::contains).toList()))
         .filter(guard::canDiscloseHiddenField)
         .toList();
   }

@@ -3,6 +3,7 @@ package io.docfed.source.capture;
 import io.docfed.model.change.RowKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,15 @@ public interface ChangeStream extends TableReader {
    * without an event, as by DDL.
    */
   void verifyContinuity();
+
+  /**
+   * Begins to verify that no other server has replaced this stream's as the primary. The result is
+   * false if that is unknown, and fails if one has. A barrier proves freshness only as of a call
+   * whose result was true. The completion wakes up {@link #pollEvent}.
+   */
+  default CompletableFuture<Boolean> verifyPrimary() {
+    return CompletableFuture.completedFuture(true);
+  }
 
   /** Lets the database discard the changes before a position of this stream. */
   void acknowledge(byte[] position);

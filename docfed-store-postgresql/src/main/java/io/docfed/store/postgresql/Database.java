@@ -42,6 +42,7 @@ final class Database implements AutoCloseable {
   private record Outage(DocfedException error, long startNanos) {}
 
   private final PostgresSettings settings;
+  private final @Nullable StandbyGuard standbyGuard;
   private final Watchdog watchdog;
   private final HikariDataSource pool;
 
@@ -66,6 +67,11 @@ final class Database implements AutoCloseable {
     pool = new HikariDataSource(config);
     permits = new Semaphore(settings.poolSize(), true);
     watchdog = new Watchdog(settings.endpoint());
+    // A managed database changes only through its node, which notices a copy that lacks commits.
+    standbyGuard =
+        settings.getSource().readOnly() && settings.endpoint().needsPrimary()
+            ? new StandbyGuard(settings)
+            : null;
   }
 
   /** Returns the statements with which every session begins. */
@@ -80,6 +86,9 @@ final class Database implements AutoCloseable {
   /** Runs the work on a pooled connection in autocommit mode, until the deadline at most. */
   @CanIgnoreReturnValue
   <T> T call(Deadline deadline, Work<T> work) {
+    if (standbyGuard != null) {
+      standbyGuard.checkSinglePrimary();
+    }
     acquirePermit(deadline);
     try (Connection connection = borrowConnection(deadline)) {
       Watchdog.Watch watch = watchdog.watch(connection, deadline);

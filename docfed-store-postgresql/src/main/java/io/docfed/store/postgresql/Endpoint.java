@@ -7,9 +7,11 @@ import io.docfed.store.postgresql.driver.FilteredTlsSocketFactory;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
@@ -54,7 +56,9 @@ public record Endpoint(String url, @Nullable String user, @Nullable String passw
     }
     properties.setProperty("ApplicationName", "docfed");
     properties.setProperty("connectTimeout", String.valueOf(CONNECT_TIMEOUT_SECONDS));
-    properties.setProperty("loginTimeout", String.valueOf(CONNECT_TIMEOUT_SECONDS));
+    // The driver tries the hosts in turn, and a dead one must not use up the time of the next.
+    properties.setProperty(
+        "loginTimeout", String.valueOf(CONNECT_TIMEOUT_SECONDS * listHosts().size()));
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("prepareThreshold", "1");
     properties.setProperty("preparedStatementCacheQueries", "512");
@@ -77,8 +81,20 @@ public record Endpoint(String url, @Nullable String user, @Nullable String passw
   }
 
   /** Of several hosts the driver would take any, and stay on a standby after an outage. */
-  private boolean needsPrimary() {
-    return !hasTargetServerType() && parseUrl().getProperty("PGHOST", "").contains(",");
+  boolean needsPrimary() {
+    return !hasTargetServerType() && listHosts().size() > 1;
+  }
+
+  /** Returns each host as the URL spells it, with its port. */
+  List<String> listHosts() {
+    return Splitter.on(',').splitToList(url.replaceFirst("(?s)^[^/]*//([^/?]*).*", "$1"));
+  }
+
+  /** Returns the endpoint of one of {@link #listHosts}, whatever the role of its server. */
+  Endpoint withHost(String host) {
+    String hostUrl = url.replaceFirst("//[^/?]*", Matcher.quoteReplacement("//" + host));
+    return new Endpoint(
+        hostUrl.replaceAll("(?<=[?&]targetServerType=)[^&]*", "any"), user, password);
   }
 
   /**

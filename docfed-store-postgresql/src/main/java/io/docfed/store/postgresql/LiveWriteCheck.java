@@ -17,12 +17,23 @@ public final class LiveWriteCheck {
       SELECT format('the rule %I replaces writes of %s, so amendments that it applies to are refused', rulename, ev_class::regclass)
       FROM pg_rewrite WHERE ev_class IN ({}) AND is_instead AND ev_enabled IN ('O', 'A')""";
 
+  /** Finds what a trigger's source names as the target of a write, and the role may not write. */
+  private static final String PRIVILEGE_QUERY =
+      """
+      SELECT DISTINCT format('the trigger %I runs with the privileges of the role, so amendments that fire it may fail: GRANT %s ON %s TO %I;',
+        tgname, upper(m[1]), c.oid::regclass, current_user)
+      FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid,
+        regexp_matches(prosrc, '\\m(insert|update|delete)\\s+(into\\s+|from\\s+|)([\\w"]+[.]|)"*(\\w+)', 'gi') m, pg_class c
+      WHERE tgrelid IN ({}) AND NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT prosecdef
+        AND relname IN (m[4]::name, lower(m[4])::name) AND relkind IN ('r', 'p', 'v', 'f') AND NOT has_table_privilege(c.oid, m[1])""";
+
   private LiveWriteCheck() {}
 
   public static List<String> listWarnings(Connection connection, List<MappedTable> tables)
       throws SQLException {
     Sql tableIds = OwnerRules.selectTableIds(tables);
     List<String> warnings = new ArrayList<>(Sql.of(RULE_QUERY, tableIds).queryStrings(connection));
+    warnings.addAll(Sql.of(PRIVILEGE_QUERY, tableIds).queryStrings(connection));
     for (TriggerCode trigger : TriggerCode.listAll(connection, tableIds, "TRUE")) {
       if (NOTIFICATION.matcher(trigger.readReachedSource(connection)).find()) {
         warnings.add(

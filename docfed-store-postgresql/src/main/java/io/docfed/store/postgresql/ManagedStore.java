@@ -290,7 +290,8 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
   @Override
   public List<WriteRule> listWriteRules(Deadline deadline) {
     return database.call(
-        deadline, connection -> WriteRuleReader.readRules(connection, tables.list()));
+        deadline,
+        connection -> WriteRuleReader.readRules(connection, settings.schema(), tables.list()));
   }
 
   @Override

@@ -134,6 +134,10 @@ public final class MappedDatabase {
     return DriverManager.getConnection(settings.endpoint().getDriverUrl(), properties);
   }
 
+  public PrimaryProbe createPrimaryProbe() {
+    return new PrimaryProbe(settings.endpoint());
+  }
+
   /** Opens a connection for logical replication. */
   public Connection connectForReplication() throws SQLException {
     Properties properties = settings.endpoint().getProperties();
@@ -152,7 +156,13 @@ public final class MappedDatabase {
         throw createError(
             "mode: live needs PostgreSQL 14 or later, but the server has version " + version);
       }
-      statement.execute(Database.formatSessionSettings(settings).text() + "; " + initializationSql);
+      // A WAL sender decodes each of the owner's transactions within one of its own.
+      String timeoutSetting = version < 17 ? "" : "SET transaction_timeout = 0; ";
+      statement.execute(
+          timeoutSetting
+              + Database.formatSessionSettings(settings).text()
+              + "; "
+              + initializationSql);
       return connection;
     } catch (SQLException | RuntimeException e) {
       connection.close();
@@ -196,7 +206,7 @@ public final class MappedDatabase {
 
   public List<WriteRule> listWriteRules(Connection connection, List<MappedTable> tables)
       throws SQLException {
-    return WriteRuleReader.readRules(connection, tables);
+    return WriteRuleReader.readRules(connection, settings.schema(), tables);
   }
 
   public DocfedException translateWriteError(SQLException error) {

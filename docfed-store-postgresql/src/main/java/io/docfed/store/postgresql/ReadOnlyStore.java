@@ -8,6 +8,7 @@ import io.docfed.model.subquery.Selection;
 import io.docfed.model.subquery.Subquery;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
+import io.docfed.source.store.StoreProvider;
 import io.docfed.store.postgresql.table.CatalogVersion;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
@@ -62,7 +63,9 @@ final class ReadOnlyStore extends PostgresStore {
         new Database(
             settings,
             "SET default_transaction_read_only = on; "
-                + StandbyGuard.formatSessionCheck(settings, directory));
+                + (directory.equals(StoreProvider.NO_DIRECTORY)
+                    ? ""
+                    : StandbyGuard.formatSessionCheck(settings.endpoint())));
     try {
       return new ReadOnlyStore(settings, database);
     } catch (RuntimeException e) {

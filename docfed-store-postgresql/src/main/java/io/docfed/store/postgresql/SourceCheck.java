@@ -51,8 +51,13 @@ final class SourceCheck {
     if (isManaged) {
       report.tryStep(managedCheck::checkDatabase);
     } else if (StandbyGuard.isStandby(connection)) {
+      if (!settings.endpoint().hasTargetServerType()) {
+        throw settings.createError(StandbyGuard.PROBLEM);
+      }
       report.addWarning(
           "the database is a standby, so answers can lack the primary's latest commits");
+    } else if (settings.endpoint().needsPrimary()) {
+      new StandbyGuard(settings).checkSinglePrimary();
     }
     List<MappedTable> tables = new ArrayList<>();
     for (FragmentMapping mapping : settings.mappings()) {

@@ -1,50 +1,64 @@
 package io.docfed.store.postgresql;
 
-import io.docfed.source.store.StoreProvider;
-import io.docfed.storage.DurableFiles;
 import io.docfed.store.postgresql.table.Sql;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a read-only source off a standby that nobody chose. A URL names a standby on purpose if its
- * server was one from the start. After a failover, the former primary can return as a standby at
- * the same address, so a file in the node's directory records the URL that has reached a primary.
+ * Keeps a read-only source off a standby that its URL does not request, and off a deposed primary
+ * beside its successor. Thread-safe.
  */
 final class StandbyGuard {
-  private static final String FILE_NAME = "primary-url";
+  static final String PROBLEM =
+      "it is a standby; name the primary in url, or add targetServerType=any to accept outdated answers";
 
-  private static final String REFUSAL =
-      """
-      DO $$ BEGIN IF pg_is_in_recovery() THEN
-        RAISE EXCEPTION 'it has become a standby; name the primary in url, or add targetServerType=any to accept outdated answers';
-      END IF; END $$""";
+  private static final long MAX_ROUND_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private StandbyGuard() {}
+  private record Round(long startNanos, CompletableFuture<PrimaryProbe.Result> result) {}
+
+  private final PostgresSettings settings;
+  private final PrimaryProbe probe;
+  private @Nullable Round previousRound;
+  private @Nullable Round lastRound;
+
+  StandbyGuard(PostgresSettings settings) {
+    this.settings = settings;
+    probe = new PrimaryProbe(settings.endpoint());
+  }
 
   /** Returns the statement, possibly empty, that refuses a new session on such a standby. */
-  static String formatSessionCheck(PostgresSettings settings, Path directory) {
-    Endpoint endpoint = settings.endpoint();
-    if (endpoint.hasTargetServerType() || directory.equals(StoreProvider.NO_DIRECTORY)) {
-      return "";
+  static String formatSessionCheck(Endpoint endpoint) {
+    return endpoint.hasTargetServerType()
+        ? ""
+        : "DO $$ BEGIN IF pg_is_in_recovery() THEN RAISE EXCEPTION '%s'; END IF; END $$"
+            .formatted(PROBLEM);
+  }
+
+  /** Throws SOURCE_UNREACHABLE if the URL has had several primaries within the last second. */
+  void checkSinglePrimary() {
+    String conflict = getRecentRound().result().join().findConflict();
+    if (conflict != null) {
+      throw Database.createUnreachable(settings, conflict);
     }
-    Path file = directory.resolve(FILE_NAME);
-    try {
-      boolean wasPrimary = Files.exists(file) && Files.readString(file).equals(endpoint.url());
-      if (!wasPrimary) {
-        if (Database.callDirectly(settings, StandbyGuard::isStandby)) {
-          return "";
-        }
-        DurableFiles.writeString(file, endpoint.url());
-      }
-      return REFUSAL;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  }
+
+  /** Starts each round early, so that continuous reads do not wait for it. */
+  private synchronized Round getRecentRound() {
+    long nowNanos = System.nanoTime();
+    if (lastRound == null
+        || (lastRound.result().isDone()
+            && nowNanos - lastRound.startNanos() > MAX_ROUND_AGE_NANOS / 2)) {
+      previousRound = lastRound;
+      lastRound = new Round(nowNanos, probe.startRound());
     }
+    return !lastRound.result().isDone()
+            && previousRound != null
+            && nowNanos - previousRound.startNanos() <= MAX_ROUND_AGE_NANOS
+        ? previousRound
+        : lastRound;
   }
 
   static boolean isStandby(Connection connection) throws SQLException {

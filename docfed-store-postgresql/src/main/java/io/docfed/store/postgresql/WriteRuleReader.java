@@ -4,6 +4,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.schema.Field;
+import io.docfed.model.schema.Schema;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
@@ -102,7 +103,7 @@ final class WriteRuleReader {
 
   private WriteRuleReader() {}
 
-  static List<WriteRule> readRules(Connection connection, List<MappedTable> tables)
+  static List<WriteRule> readRules(Connection connection, Schema schema, List<MappedTable> tables)
       throws SQLException {
     List<Input> inputs =
         Sql.of(QUERY, selectTables(tables), WriteGuard.TRIGGER_NAMES)
@@ -114,8 +115,9 @@ final class WriteRuleReader {
                         tables.get(row.getInt(2)),
                         row.getString(3),
                         row.getBoolean(4)));
+    // The owner's code can read the tables of other sources too.
     List<Field> allFields =
-        tables.stream().flatMap(table -> listFields(table, null).stream()).toList();
+        schema.fragments().stream().flatMap(fragment -> fragment.fields().stream()).toList();
     List<WriteRule> rules = new ArrayList<>();
     SetMultimap<String, Field> fieldsByConstraint = LinkedHashMultimap.create();
     for (Input input : inputs) {

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.docfed.model.ErrorCode;
 import io.docfed.source.store.Store;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -89,24 +93,54 @@ class StandbyTest extends ReadOnlyFixture {
   @Test
   void readsAStandbyThatTheUrlChooses() throws Exception {
     demoteSecondServer();
-    assertThat(readValues(formatOptions("", SECOND_SERVER))).containsExactly("stale");
+    assertFails(
+        () -> readValues(formatOptions("", SECOND_SERVER)),
+        ErrorCode.SOURCE_UNREACHABLE,
+        "targetServerType=any");
+    assertThat(readValues(formatOptions("?targetServerType=any", SECOND_SERVER)))
+        .containsExactly("stale");
     assertThat(readValues(formatOptions("?targetServerType=secondary", SECOND_SERVER, SERVER)))
         .containsExactly("stale");
-    assertThat(
-            new PostgresStoreProvider()
-                .checkSource(
-                    source.schema,
-                    source.configureShard(true, formatOptions("", SECOND_SERVER)),
-                    false))
+    assertFails(
+        () -> checkSource(formatOptions("", SECOND_SERVER)),
+        ErrorCode.SOURCE_ERROR,
+        "is a standby");
+    assertThat(checkSource(formatOptions("?targetServerType=any", SECOND_SERVER)))
         .anyMatch(warning -> warning.contains("is a standby"));
   }
 
+  private List<String> checkSource(String options) {
+    return new PostgresStoreProvider()
+        .checkSource(source.schema, source.configureShard(true, options), false);
+  }
+
   @Test
-  void storeWithoutADirectoryWritesNoFile() {
-    new PostgresStoreProvider()
-        .openReadOnly(source.schema, source.configureShard(true, ""))
-        .close();
-    assertThat(Path.of("primary-url")).doesNotExist();
+  void refusesTwoPrimariesButNotTwoAddressesOfOne() throws Exception {
+    assertFails(
+        () -> readValues(formatOptions("", SECOND_SERVER, SERVER)),
+        ErrorCode.SOURCE_UNREACHABLE,
+        "are all primaries");
+    assertThat(readValues(formatOptions("", SERVER, SERVER))).containsExactly("current");
+  }
+
+  @Test
+  void connectsToThePrimaryAfterAHostThatNeverAnswers() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket first = new Socket();
+        Socket second = new Socket()) {
+      // Linux drops each SYN once a listener's backlog is full, as a dead machine does.
+      first.connect(silent.getLocalSocketAddress());
+      second.connect(silent.getLocalSocketAddress());
+      Endpoint endpoint =
+          new Endpoint(
+              "jdbc:postgresql://127.0.0.1:%d,127.0.0.1:%d/postgres"
+                  .formatted(silent.getLocalPort(), SERVER.get().getPort()),
+              LocalPostgres.USER,
+              Files.readString(SERVER.get().getPasswordFile()));
+      try (Connection connection = endpoint.connect()) {
+        assertThat(StandbyGuard.isStandby(connection)).isFalse();
+      }
+    }
   }
 
   @Test
@@ -116,7 +150,7 @@ class StandbyTest extends ReadOnlyFixture {
       demoteSecondServer();
       assertFails(() -> source.readValues(store, "v"), ErrorCode.SOURCE_UNREACHABLE, "shop");
     }
-    assertFails(() -> readValues(options), ErrorCode.SOURCE_UNREACHABLE, "has become a standby");
+    assertFails(() -> readValues(options), ErrorCode.SOURCE_UNREACHABLE, "is a standby");
     assertThat(readValues(formatOptions("?targetServerType=any", SECOND_SERVER)))
         .containsExactly("stale");
   }

@@ -111,6 +111,10 @@ class LiveJoinTest {
       for (String statements :
           List.of(
               "UPDATE goods SET remark = " + OrderDatabases.TOAST_TEXT + " WHERE owner < 4",
+              "UPDATE goods SET remark = owner || "
+                  + OrderDatabases.TOAST_TEXT
+                  + " WHERE owner IN (10, 11)",
+              "DELETE FROM declarations WHERE id = 10; UPDATE declarations SET mrn = 'M10' WHERE id = 11; UPDATE goods SET amount = amount WHERE owner = 11",
               "UPDATE declarations SET mrn = 'renamed' WHERE id = 1; UPDATE goods SET amount = amount WHERE owner = 1 AND n = 1",
               "UPDATE declarations SET id = -1 WHERE id = 2",
               "DELETE FROM declarations WHERE id = 3; INSERT INTO declarations VALUES (3, 'reused', 0), (-3, 'M3', 0)",

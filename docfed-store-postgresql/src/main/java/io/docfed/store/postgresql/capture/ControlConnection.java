@@ -85,15 +85,6 @@ final class ControlConnection implements AutoCloseable {
     }
   }
 
-  /** Runs the work on a new connection, which reaches the server that the URL denotes by now. */
-  <T> T callOnNewConnection(Work<T> work) {
-    try (Connection probe = database.connectWithoutSettings(SOCKET_TIMEOUT)) {
-      return work.run(probe);
-    } catch (SQLException e) {
-      throw database.translateError(e);
-    }
-  }
-
   private void abort() {
     abort(connection);
   }

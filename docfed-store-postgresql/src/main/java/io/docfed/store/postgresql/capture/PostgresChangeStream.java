@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,8 @@ final class PostgresChangeStream implements ChangeStream {
   private final ReplicationReader reader;
   private final CatalogFingerprint fingerprint;
   private final ReplicationSlots slots;
+  private final Publication publication;
+  private final PrimaryCheck primaryCheck;
   private final LedgerTable ledger;
   private final long clusterId;
   private final Start start;
@@ -56,10 +59,13 @@ final class PostgresChangeStream implements ChangeStream {
       ReplicationReader reader,
       CatalogFingerprint fingerprint,
       ReplicationSlots slots,
-      LedgerTable ledger,
+      Publication publication,
+      PrimaryCheck primaryCheck,
       long clusterId,
       Start start) {
-    this.ledger = ledger;
+    this.publication = publication;
+    this.primaryCheck = primaryCheck;
+    ledger = LedgerTable.forPublication(publication);
     this.control = control;
     this.reader = reader;
     this.fingerprint = fingerprint;
@@ -238,9 +244,16 @@ final class PostgresChangeStream implements ChangeStream {
 
   /** After a failover, the deposed primary may still serve the open connections. */
   @Override
+  public CompletableFuture<Boolean> verifyPrimary() {
+    CompletableFuture<Boolean> verdict = primaryCheck.startCheck();
+    CompletableFuture<?> _ = verdict.whenComplete((_, _) -> wakeUp());
+    return verdict;
+  }
+
+  @Override
   public long checkRetainedBytes() {
     String slotName = start.position().slotName();
-    checkServer(control.callOnNewConnection(this::hasReader));
+    checkServer(control.call(this::hasReader));
     return control.call(
         connection -> {
           if (Sql.of("SELECT WHERE {}", Prerequisites.MAY_BE_SYNCHRONOUS).queryExists(connection)) {
@@ -248,6 +261,7 @@ final class PostgresChangeStream implements ChangeStream {
                 .getDatabase()
                 .createError("synchronous_standby_names now matches the stream of docfed");
           }
+          publication.dropIfBlockingUpdates(connection, control.getDatabase());
           slots.dropIdleSlots(connection, clusterId, slotName);
           return slots.readRetainedBytes(connection, slotName);
         });

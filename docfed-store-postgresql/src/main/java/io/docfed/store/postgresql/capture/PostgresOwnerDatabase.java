@@ -37,6 +37,8 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
               connection ->
                   new Prerequisites(database, connection, slots, publication)
                       .bindCheckedTables(allowsAmendments));
+      var _ = PrimaryCheck.createVerified(control);
+      control.call(new CatalogFingerprint(database, publication)::read);
       List<String> warnings = new ArrayList<>(control.call(slots::describeIdleSlots));
       if (allowsAmendments) {
         warnings.addAll(
@@ -103,15 +105,21 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
     ControlConnection control = new ControlConnection(database, lifetime);
     ReplicationReader reader = new ReplicationReader(database, lifetime);
     try {
+      PrimaryCheck primaryCheck = PrimaryCheck.createVerified(control);
       PostgresChangeStream.Start start =
-          control.call(connection -> preparation.prepare(connection, reader));
+          control.call(
+              connection -> {
+                publication.dropIfBlockingUpdates(connection, database);
+                return preparation.prepare(connection, reader);
+              });
       PostgresChangeStream stream =
           new PostgresChangeStream(
               control,
               reader,
               new CatalogFingerprint(database, publication),
               slots,
-              LedgerTable.forPublication(publication),
+              publication,
+              primaryCheck,
               clusterId,
               start);
       reader.startStream(start.position(), publication.name());

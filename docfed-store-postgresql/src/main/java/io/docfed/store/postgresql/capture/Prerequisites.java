@@ -1,8 +1,10 @@
 package io.docfed.store.postgresql.capture;
 
 import io.docfed.source.capture.LiveSources;
+import io.docfed.source.mapping.FieldMapping;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.table.HeaderJoin;
+import io.docfed.store.postgresql.table.MappedColumn;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
@@ -98,6 +100,15 @@ final class Prerequisites {
           format('amendments may not write %1$s: GRANT INSERT, UPDATE, DELETE ON %1$s TO %2$I;', id, current_user))
       ) checks(has_failed, problem) WHERE has_failed""";
 
+  /** An identity column needs no privilege. */
+  private static final String SEQUENCE_QUERY =
+      """
+      SELECT DISTINCT format('amendments may not insert into %s: GRANT USAGE ON SEQUENCE %s TO %I;', adrelid::regclass, seqrelid::regclass, current_user)
+      FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+        JOIN pg_depend ON (classid, objid) = (d.tableoid, d.oid) AND refclassid = 'pg_class'::regclass
+        JOIN pg_sequence ON seqrelid = refobjid
+      WHERE adrelid = {} AND attname <> ALL ({}) AND NOT has_sequence_privilege(seqrelid, 'USAGE, UPDATE')""";
+
   private final MappedDatabase database;
   private final Connection connection;
   private final ReplicationSlots slots;
@@ -128,6 +139,7 @@ final class Prerequisites {
         problems.addAll(
             Sql.of(WRITE_QUERY, Sql.bind(mapped.getSqlName(), "regclass"))
                 .queryStrings(connection));
+        problems.addAll(listSequenceProblems(mapped));
       }
     }
     if (checksWrites) {
@@ -142,6 +154,22 @@ final class Prerequisites {
     }
     LiveSources.checkNoProblems(database.getSource(), problems);
     return tables;
+  }
+
+  /** An insert takes the defaults of all columns except those whose values it always names. */
+  private List<String> listSequenceProblems(MappedTable mapped) throws SQLException {
+    List<String> writtenNames =
+        mapped.listColumns().stream()
+            .filter(column -> mapped.getJoin() == null || !column.equals(mapped.getIdentity()))
+            .map(MappedColumn::getMapping)
+            .filter(field -> !field.isComputed())
+            .map(FieldMapping::getName)
+            .toList();
+    return Sql.of(
+            SEQUENCE_QUERY,
+            Sql.bind(mapped.getSqlName(), "regclass"),
+            Sql.bindArray(writtenNames, "text"))
+        .queryStrings(connection);
   }
 
   private List<String> listServerProblems() throws SQLException {

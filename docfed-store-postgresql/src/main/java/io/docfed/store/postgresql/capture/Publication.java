@@ -1,6 +1,7 @@
 package io.docfed.store.postgresql.capture;
 
 import com.google.common.collect.Lists;
+import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,6 +13,30 @@ import java.util.stream.Collectors;
 record Publication(String name) {
   /** The first version that can publish stored generated columns. */
   static final int GENERATED_COLUMNS_VERSION = 18;
+
+  /** PostgreSQL refuses the updates and deletes of such a table while it is published. */
+  private static final String BLOCKED_TABLE_QUERY =
+      """
+      WITH RECURSIVE published(id) AS (SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+          WHERE pubname = {} AND pubupdate AND NOT pg_is_in_recovery()
+        UNION SELECT inhrelid FROM pg_inherits JOIN published ON inhparent = id)
+      SELECT format('the replica identity of %s includes the virtual column %I, so PostgreSQL refuses its updates while it is published; make the column STORED, or use REPLICA IDENTITY USING INDEX',
+        id::regclass, attname)
+      FROM published JOIN pg_class c ON c.oid = id JOIN pg_attribute ON attrelid = id
+      WHERE attgenerated = 'v' AND relreplident = 'f' AND NOT attisdropped""";
+
+  /**
+   * Throws SOURCE_ERROR if the owner's DDL has made the publication block its updates. Those matter
+   * more than the mirror, so it first drops the publication if it may.
+   */
+  void dropIfBlockingUpdates(Connection connection, MappedDatabase database) throws SQLException {
+    List<String> problems =
+        Sql.of(BLOCKED_TABLE_QUERY, Sql.bind(name, "name")).queryStrings(connection);
+    if (!problems.isEmpty()) {
+      throw database.createError(
+          problems.getFirst() + drop(connection).map(step -> "; " + step).orElse(""));
+    }
+  }
 
   /** Returns the statements that make the publication correct, or "" if it is. */
   String formatMissingStatements(Connection connection, List<CapturedTable> tables)

@@ -49,7 +49,7 @@ final class RangeScan {
     }
     try {
       // COPY takes its snapshot before its locks, and a rewritten table is empty to an older one.
-      Sql.of("BEGIN; {} LIMIT 0", table.selectRows()).execute(connection);
+      Sql.of("BEGIN; {}; {} LIMIT 0", formatSearchPath(), table.selectRows()).execute(connection);
       isFinished = copyRows(connection, consumer) < RANGE_ROW_COUNT;
     } catch (SQLException e) {
       if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
@@ -58,6 +58,19 @@ final class RangeScan {
     }
     Sql.of("ROLLBACK").execute(connection);
     return isFinished;
+  }
+
+  /**
+   * ORDER BY uses the operators of a key's type, and the bounds must use the same. Off the search
+   * path, those of citext would resolve to those of text.
+   */
+  private Sql formatSearchPath() {
+    return Sql.of(
+        "SELECT set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), ''), string_agg(DISTINCT typnamespace::regnamespace::text, ', ')), true)"
+            + " FROM pg_type WHERE oid = ANY ({}) AND typnamespace <> 'pg_catalog'::regnamespace",
+        Sql.bindArray(
+            Lists.transform(table.listScanKeyNames(), name -> table.getColumn(name).sqlType()),
+            "regtype"));
   }
 
   /** Returns the number of rows. */
