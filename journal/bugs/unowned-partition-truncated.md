@@ -12,4 +12,8 @@
 
 **Test.** `SideSchemaTest.refusesNewRowsInAPartitionUntilItCanBeGuarded`, which failed without the fix.
 
-**What remains.** Rows that an earlier release wrote to such a partition stay unguarded until it changes its owner. `config check` warns of it. Dropping or detaching any partition is still detected, not refused.
+**What remains.** Rows that an earlier release wrote to such a partition stay unguarded until it changes its owner. `config check` warns of it. Dropping or detaching any partition is still detected, not refused: the shard stops, and `restore` brings the rows back. The script `detached-partition-stops-shard` shows it.
+
+**An attempt to refuse that**, on PostgreSQL 15. An empty side table with a foreign key to the partitioned table makes the server refuse `TRUNCATE` and `DROP TABLE` of every partition. A dependent view adds nothing. `DETACH PARTITION` still succeeds, and it is how retention jobs begin. The key refuses that only for referenced rows, so the side table would need a row for each mapped one. An event trigger needs a superuser. Not adopted.
+
+A new partition was thought to be unguarded for a second. It is, but only while it is empty: a write notices the changed catalog, and guards it first. `SideSchemaTest.guardsANewPartitionBeforeItsFirstRow` shows that, and needed no fix.

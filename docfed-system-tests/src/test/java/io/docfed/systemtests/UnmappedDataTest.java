@@ -112,6 +112,24 @@ class UnmappedDataTest {
     client = federation.getClient(0);
   }
 
+  @Test
+  void previewSaysIfItHasNotTriedTheChanges() {
+    for (int itemCount : List.of(1, 150_000)) {
+      ObjectNode request = Json.createObject().put("type", "orders").put("id", 9999);
+      ObjectNode document = request.putObject("create").put("region", "S").put("state", "open");
+      for (int n = 0; n < itemCount; n++) {
+        document.withArrayProperty("lines").addObject().put("n", Integer.MAX_VALUE - n);
+      }
+      assertThat(
+              client
+                  .sendPost("/v1/amendment-previews", request.toString())
+                  .requireSuccess()
+                  .path("unmapped_data_incomplete")
+                  .asBoolean())
+          .isEqualTo(itemCount > 1);
+    }
+  }
+
   private void createDatabase(ObjectNode config, String name, String sql) throws Exception {
     createDatabase(config, name, name, sql);
   }

@@ -8,14 +8,12 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.Snapshot;
-import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.schema.Schema;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 
 /** Writes one user's preview of an amendment, or history of a document. */
 final class ChangeReport {
@@ -46,7 +44,7 @@ final class ChangeReport {
     json.writeNumberField("snapshot", snapshot.number());
     json.writeObjectField("version", version);
     PreviewSink sink = new PreviewSink(writer.startArray(json));
-    Map<Source, List<UnmappedData>> unmappedData;
+    UnmappedDataJson.Listing unmappedData;
     try {
       unmappedData = draft.previewChanges(request, guard, sink);
     } catch (DocfedException e) {

@@ -10,7 +10,6 @@ import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.change.RowChange;
-import io.docfed.model.change.UnmappedData;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.json.DocumentValidator;
 import io.docfed.model.schema.Fragment;
@@ -245,7 +244,7 @@ final class DocumentDraft {
    * Like {@link #apply}, but a create collides with nothing that is hidden. Never commit these.
    * Throws if a source would refuse them, and returns the unmapped data that they would affect.
    */
-  Map<Source, List<UnmappedData>> previewChanges(
+  UnmappedDataJson.Listing previewChanges(
       AmendmentRequest request, PolicyGuard guard, ChangeRouter.Sink sink) {
     PreviewDryRun dryRun = reader.createPreviewDryRun(guard, sink);
     UnmappedDataCheck unmappedData = reader.createUnmappedDataCheck(request);
@@ -258,7 +257,9 @@ final class DocumentDraft {
           request, guard, result == null ? null : result.row(), dryRun.checkAtSources());
     }
     dryRun.releaseChanges();
-    return mayCollide ? Map.of() : unmappedData.listAffectedData(dryRun.getTriedChanges());
+    return new UnmappedDataJson.Listing(
+        mayCollide ? Map.of() : unmappedData.listAffectedData(dryRun.getTriedChanges()),
+        dryRun.writesDatabase() && (mayCollide || dryRun.isTooLarge()));
   }
 
   /**

@@ -41,6 +41,7 @@ final class PreviewDryRun implements ChangeRouter.Sink {
   private final ChangeRouter.Sink output;
   private final boolean hasLiveWrites;
   private long hiddenTextCount;
+  private boolean writesDatabase;
 
   PreviewDryRun(
       CoordinatorContext context,
@@ -59,6 +60,7 @@ final class PreviewDryRun implements ChangeRouter.Sink {
 
   @Override
   public void accept(Source source, RowChange change) {
+    writesDatabase |= source.hasOwnerRows() && change.after() != null;
     if (!isTooLarge()) {
       measureChange(source, change);
       rowsBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(change);
@@ -95,7 +97,12 @@ final class PreviewDryRun implements ChangeRouter.Sink {
     }
   }
 
-  private boolean isTooLarge() {
+  /** Returns whether a change inserts or updates a row of an external database. */
+  boolean writesDatabase() {
+    return writesDatabase;
+  }
+
+  boolean isTooLarge() {
     return encodedRows.size() > MAX_BYTES || hiddenTextCount > MAX_HIDDEN_TEXT_COUNT;
   }
 

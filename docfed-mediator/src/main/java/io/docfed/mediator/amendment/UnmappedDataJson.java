@@ -10,13 +10,20 @@ import java.util.Map;
 
 /** The field {@code unmapped_data} of a preview. */
 final class UnmappedDataJson {
+  /**
+   * @param isIncomplete whether a database has not tried the rows that are inserted or updated
+   */
+  record Listing(Map<Source, List<UnmappedData>> dataBySource, boolean isIncomplete) {}
+
   private UnmappedDataJson() {}
 
   /** Writes an array with one entry for each location and action. */
-  static void writeField(JsonGenerator json, Map<Source, List<UnmappedData>> dataBySource)
-      throws IOException {
+  static void writeField(JsonGenerator json, Listing listing) throws IOException {
+    if (listing.isIncomplete()) {
+      json.writeBooleanField("unmapped_data_incomplete", true);
+    }
     json.writeArrayFieldStart("unmapped_data");
-    for (Map.Entry<Source, List<UnmappedData>> entry : dataBySource.entrySet()) {
+    for (Map.Entry<Source, List<UnmappedData>> entry : listing.dataBySource().entrySet()) {
       for (UnmappedData data : entry.getValue()) {
         json.writeStartObject();
         json.writeStringField("source", entry.getKey().name());

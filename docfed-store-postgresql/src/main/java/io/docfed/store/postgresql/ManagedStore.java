@@ -93,7 +93,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
         adoptedRows.saveChecksum(state.adoptedChecksum());
       }
       ManagedStore store = new ManagedStore(settings, writer, state);
-      store.writes.readCatchUpState();
+      store.writes.readCatchUpState(state.adoptedChecksum() != null);
       return store;
     } catch (RuntimeException e) {
       writer.close();
@@ -264,7 +264,7 @@ final class ManagedStore extends PostgresStore implements ConcurrentDryRunStore 
 
   @Override
   public void finishCatchUp() {
-    writes.finishCatchUp();
+    writes.finishCatchUp(position);
   }
 
   @Override

@@ -16,9 +16,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies each write to the tables, their checksums, the journal and the position at once. */
 final class ManagedWrites {
+  private static final Logger LOG = LoggerFactory.getLogger(ManagedWrites.class);
+
   /** Exists in the journal from the attachment of a copy until {@link #finishCatchUp}. */
   private static final String CATCH_UP_KEY = "suspended-triggers";
 
@@ -39,6 +43,9 @@ final class ManagedWrites {
   private volatile Set<DocumentId> existingIds = Set.of();
   private volatile boolean suspendsTriggers;
 
+  /** Holds until the first replayed change, or the end of the catch-up. */
+  private volatile boolean mayRepeatTriggers;
+
   ManagedWrites(
       PostgresSettings settings,
       WriterSession writer,
@@ -56,8 +63,13 @@ final class ManagedWrites {
     moveGuard = new MoveGuard(settings, List.of());
   }
 
-  /** Must be called once, before the first write. */
-  void readCatchUpState() {
+  /**
+   * Must be called once, before the first write.
+   *
+   * @param hasNewSideTables whether the database has no record of an earlier write
+   */
+  void readCatchUpState(boolean hasNewSideTables) {
+    mayRepeatTriggers = hasNewSideTables;
     suspendsTriggers =
         writer.commit(connection -> journal.selectRecord(CATCH_UP_KEY).queryExists(connection));
   }
@@ -93,6 +105,12 @@ final class ManagedWrites {
     boolean isCopy = StagedLoads.isCopy(write.attachedImportId());
     boolean changesRows = write.attachedImportId() != null || !write.changes().isEmpty();
     if (!isCopy && !(suspendsTriggers && changesRows)) {
+      if (mayRepeatTriggers && changesRows) {
+        mayRepeatTriggers = false;
+        warnOfTriggers(
+            "fire for the commits from %d on, although the database does not record whether it has applied those before. If it has, their writes to other tables are repeated"
+                .formatted(write.position()));
+      }
       return writer.commit(work);
     }
     writer.commit(
@@ -100,12 +118,35 @@ final class ManagedWrites {
           journal.formatInsert(Map.of(CATCH_UP_KEY, new byte[0])).execute(connection);
           return OwnerTriggers.runWithoutTriggers(connection, settings, tables.list(), work);
         });
+    if (isCopy) {
+      warnOfTriggers(
+          "do not fire for the copied rows, nor for the commits after %d until the node is ready. Compare the tables that they write with those commits"
+              .formatted(write.position()));
+    }
     suspendsTriggers = true;
     return true;
   }
 
-  void finishCatchUp() {
+  /** Only the owner can tell which commits the tables that its triggers write have seen. */
+  private void warnOfTriggers(String problem) {
+    List<String> names =
+        writer.commit(
+            connection ->
+                TriggerCode.listAll(connection, OwnerRules.selectTableIds(tables.list()), "TRUE")
+                    .stream()
+                    .map(TriggerCode::name)
+                    .toList());
+    if (!names.isEmpty()) {
+      LOG.warn("The triggers {} of source {} {}", names, settings.getSource(), problem);
+    }
+  }
+
+  void finishCatchUp(long position) {
+    mayRepeatTriggers = false;
     if (suspendsTriggers) {
+      warnOfTriggers(
+          "have not fired for the copied rows, nor for the commits up to %d. Their writes to other tables are missing, unless this database had applied those commits before"
+              .formatted(position));
       Sql statements =
           Sql.of(
               "{}; SET LOCAL synchronous_commit = on", journal.formatDelete(List.of(CATCH_UP_KEY)));

@@ -188,6 +188,21 @@ class SideSchemaTest extends ManagedFixture {
   }
 
   @Test
+  void guardsANewPartitionBeforeItsFirstRow() {
+    source.execute(
+        "DROP TABLE lines; CREATE TABLE lines (id integer, n integer) PARTITION BY LIST (id); ALTER TABLE lines OWNER TO "
+            + role);
+    try (Store store = source.openManaged(options, directory)) {
+      source.execute(
+          "CREATE TABLE new_lines PARTITION OF lines FOR VALUES IN (3); ALTER TABLE new_lines OWNER TO "
+              + role);
+      store.write(createWrite(5, createOrder(3, "N", 10)));
+      assertThatThrownBy(() -> source.execute("TRUNCATE new_lines"))
+          .hasMessageContaining("managed by docfed");
+    }
+  }
+
+  @Test
   void usesAnEmptyPartitionThatAnotherRoleOwns() {
     source.execute(
         "DROP TABLE lines; CREATE TABLE lines (id integer, n integer, PRIMARY KEY (id, n)) PARTITION BY LIST (n); ALTER TABLE lines OWNER TO "

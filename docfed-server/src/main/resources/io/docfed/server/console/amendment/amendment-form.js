@@ -248,7 +248,7 @@ export function createAmendmentForm({ schema, user, id, version, signal: pageSig
       showOutcome(
         collisionNotes,
         createChangeTable(schema, preview.changes),
-        createUnmappedDataBanner(preview.unmapped_data),
+        createUnmappedDataBanner(preview.unmapped_data, preview.unmapped_data_incomplete),
         preview.changes_truncated && createElement("p.muted", "Further rows change, and are not shown."),
         createButton("Commit", () => commitAmendment(amendment), ".primary"),
       );

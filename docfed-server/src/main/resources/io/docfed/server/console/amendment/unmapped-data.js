@@ -12,12 +12,14 @@ function describeEffect({ source, table, column, action, row_count: rowCount }) 
 }
 
 /** @param {UnmappedData[]} entries */
-export function createUnmappedDataBanner(entries) {
+export function createUnmappedDataBanner(entries, isIncomplete) {
   return (
-    entries.length > 0 &&
+    (entries.length > 0 || isIncomplete === true) &&
     createBanner(
       "warning",
-      "This also affects data that the console does not show, and that the history does not keep:",
+      isIncomplete
+        ? "The databases have not tried all of these changes, so they may affect data that the console does not show, besides any listed here:"
+        : "This also affects data that the console does not show, and that the history does not keep:",
       createElement(
         "ul",
         entries.map((entry) => createElement("li", describeEffect(entry))),
