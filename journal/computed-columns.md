@@ -68,4 +68,6 @@ Two such amendments need majorities, so one replica sees both. `ComputationQueue
 
 `ComputationInputs` decides from the source of the reachable functions whether this is needed. It overestimates: an item's trigger that updates its own header names a table too.
 
-Costs: such a shard commits one amendment for each round of read, computation, prepare, commit and apply, and computes each twice under contention. An abandoned intent, or two amendments that each hold one of two replicas or sources, delay it until a fence, 3 to 5 seconds later. The rate was not measured.
+Costs: such a shard commits one amendment for each round of read, computation, prepare, commit and apply, and computes each twice under contention. An abandoned intent, or two amendments that each hold one of two replicas or sources, delay it until a fence, 3 to 5 seconds later. With two replicas, two mediators and 16 clients on an overloaded machine, one run committed 18 creates a second.
+
+That run found a gap in the first version: a mediator reused its early read, and computed at that older snapshot while it prepared at the newer one. One of 400 creates then hit a unique index. `SourceReader.isValidAt` now excludes that, and `ComputationSnapshotTest` failed before.

@@ -84,9 +84,18 @@ final class SourceReader {
     return id;
   }
 
-  /** Returns whether the document is at {@code laterSnapshot} as this reader sees it. */
+  /**
+   * Returns whether the document is at {@code laterSnapshot} as this reader sees it. So must be the
+   * other documents, from which a database may compute its values.
+   */
   boolean isValidAt(Snapshot laterSnapshot) {
-    return laterSnapshot.isUnchangedSince(snapshot.number(), IdRange.closed(id, id));
+    return laterSnapshot.isUnchangedSince(snapshot.number(), IdRange.closed(id, id))
+        && federation.getSources().stream()
+            .filter(Source::needsComputation)
+            .allMatch(
+                source ->
+                    laterSnapshot.getLastCommit(federation.getShard(source, id))
+                        <= snapshot.number());
   }
 
   /** Begins {@link #readHeader} on another thread. */
