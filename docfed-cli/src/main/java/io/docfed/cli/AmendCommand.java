@@ -1,8 +1,13 @@
 package io.docfed.cli;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.base.Throwables;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.MediatorClient;
@@ -186,8 +191,11 @@ final class AmendCommand implements Callable<Integer> {
             ? input.getBytes(StandardCharsets.UTF_8)
             : input.equals("-") ? System.in.readAllBytes() : Files.readAllBytes(Path.of(input));
     try {
-      if (JsonInput.MAPPER.readTree(bytes) instanceof ObjectNode amendment) {
-        return amendment;
+      if (JsonInput.MAPPER.readTree(bytes) instanceof ObjectNode) {
+        try (JsonParser parser = JsonInput.MAPPER.createParser(bytes)) {
+          parser.nextToken();
+          return (ObjectNode) readExactly(parser);
+        }
       }
       throw new CommandException("the amendment must be a JSON object");
     } catch (JsonProcessingException e) {
@@ -196,5 +204,31 @@ final class AmendCommand implements Callable<Integer> {
     } catch (NumberFormatException e) {
       throw new CommandException("invalid JSON: " + e.getMessage());
     }
+  }
+
+  /** Keeps the text of each number, since no number node has a negative zero and all digits. */
+  private static JsonNode readExactly(JsonParser parser) throws IOException {
+    JsonNodeFactory nodes = JsonInput.MAPPER.getNodeFactory();
+    if (parser.isExpectedStartObjectToken()) {
+      ObjectNode object = nodes.objectNode();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        object.set(name, readExactly(parser));
+      }
+      return object;
+    } else if (parser.isExpectedStartArrayToken()) {
+      ArrayNode array = nodes.arrayNode();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        array.add(readExactly(parser));
+      }
+      return array;
+    }
+    return switch (parser.currentToken()) {
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+          nodes.rawValueNode(new RawValue(parser.getText()));
+      case VALUE_STRING -> nodes.textNode(parser.getText());
+      case VALUE_NULL -> nodes.nullNode();
+      default -> nodes.booleanNode(parser.getBooleanValue());
+    };
   }
 }

@@ -3,10 +3,17 @@ package io.docfed.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.docfed.cli.Main;
 import io.docfed.systemtests.fixture.Commands;
+import io.docfed.systemtests.fixture.LocalFederation;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
@@ -14,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The values that INSERT, UPDATE and DELETE accept from clients, store and return. */
 class WriteStatementTest extends WritableFederationTest {
@@ -103,6 +111,51 @@ class WriteStatementTest extends WritableFederationTest {
           .contains(
               "(%d write statements of this request".formatted(failingIndex - confirmedCount),
               "earlier requests");
+    }
+  }
+
+  @Test
+  void nullIsRefusedInARequiredJsonField() throws Exception {
+    ObjectNode definition =
+        (ObjectNode)
+            new YAMLMapper()
+                .readTree(
+                    "{document: orders, identity: {id: BIGINT}, fields: {extra: JSON}, sources: {shop: {view: SELECT * FROM orders}}}");
+    try (LocalFederation own = LocalFederation.start(definition, List.of(), 1);
+        Connection connection =
+            DriverManager.getConnection(
+                "jdbc:postgresql://%s/docfed"
+                    .formatted(
+                        own.getClusterFile().getNodes("mediator").getFirst().formatAddress(2)),
+                "any",
+                own.getClient(0).token())) {
+      assertRefused(
+          connection, "INSERT INTO orders (id, extra) VALUES (1, NULL)", "22023", "extra");
+      execute(connection, "INSERT INTO orders (id, extra) VALUES (1, '{\"a\": null}')");
+      assertRefused(connection, "UPDATE orders SET extra = extra -> 'absent'", "22023", "extra");
+      assertThat(query(connection, "UPDATE orders SET extra = extra -> 'a' RETURNING extra::text"))
+          .containsExactly("null");
+    }
+  }
+
+  @Test
+  void amendCommandKeepsTheSignOfZero(@TempDir Path directory) throws Exception {
+    List<String> arguments =
+        List.of(
+            "amend",
+            "{\"type\": \"orders\", \"create\": {\"id\": 55, \"region\": \"N\", \"total\": 1.5, \"code\": null, \"ratios\": [-0.0, 0]}}",
+            "--url",
+            client.address().toString(),
+            "--token-file",
+            Files.writeString(directory.resolve("token"), client.token()).toString());
+
+    Commands.runCommand(
+            new ProcessBuilder(Commands.createJavaCommand(List.of(), Main.class, arguments)))
+        .requireSuccess();
+
+    try (Connection connection = connect()) {
+      assertThat(query(connection, "SELECT ratios::text FROM orders WHERE id = 55"))
+          .containsExactly("{-0,0}");
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
@@ -167,9 +168,8 @@ public final class PastVisibility {
     return group.isRoot()
         || group.sources().stream()
             .filter(source -> source.hasOwnerRows() && !source.readOnly())
-            .allMatch(
-                source ->
-                    earlier.findSource(source.name()) instanceof Source same && !same.readOnly());
+            .map(source -> Optional.ofNullable(earlier.findSource(source.name())))
+            .allMatch(same -> same.isPresent() && !same.orElseThrow().readOnly());
   }
 
   /** Returns NOT_YET if lastNumber does not match. It tries numbers near firstNumber first. */

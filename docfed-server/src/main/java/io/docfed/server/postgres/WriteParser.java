@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import io.docfed.mediator.amendment.TransactionPlan;
 import io.docfed.model.expression.SqlValues;
 import io.docfed.model.schema.DataType;
+import io.docfed.model.schema.Field;
 import io.docfed.model.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,6 +65,11 @@ final class WriteParser {
                     parser.formatIdentity(),
                     parameterCount + 1),
         parser.inputSql,
+        schema.getHeader().getDeclaredFields().stream()
+            .filter(field -> field.type().equals(DataType.JSON) && !field.nullable())
+            .map(Field::name)
+            .filter(parser.assignedNames::contains)
+            .toList(),
         rowsParameterCount,
         parameterCount);
   }
@@ -76,7 +82,8 @@ final class WriteParser {
     WriteStatement.Kind kind = readKind(tokens);
     var _ = tokens.readTextBefore("returning");
     return tokens.isAtEnd()
-        ? new WriteStatement(kind, sql, "", null, null, 0, tokens.getMaxParameterNumber())
+        ? new WriteStatement(
+            kind, sql, "", null, null, List.of(), 0, tokens.getMaxParameterNumber())
         : null;
   }
 
