@@ -1,10 +1,15 @@
-# An owner's move between two live sources of one table hides the document
+# An owner's move between two live sources of one table hid the document
 
-This bug is open. Two live sources that partition one table have a slot each, and commit separately. An independent tester updated the partitioning column 30 times while reading the document, and got 873 answers, 15 responses of 404 and 1,074 of 502.
+**Found by** model testers of legacy databases and of live PostgreSQL sources.
 
-| Option | Why it was not taken |
-|---|---|
-| One capture for all sources of a database | It is the real fix, and would also let an amendment move the document. It needs a commit that advances several sources' positions under one lease, which is a new protocol |
-| Refuse two live sources on one table | It would also refuse tables whose partitioning column never changes, which are correct today |
+**How it showed.** After one `UPDATE` of the partitioning column, complete answers lacked the document, and its lookup got 404.
 
-The script `owner-move-within-table-is-torn` shows it.
+**Cause.** Each source has its own stream and commits its half by itself. If the insert came first, it was withheld as a shared id. If the delete came first, no mirror knew of the document.
+
+**Fix.** A source that sees a header leave for the view of another source with the same URL and mapping lists it as an invalid row, until another partition holds the id. Queries that could depend on it fail meanwhile, and none is wrong. Both kinds of withheld header are now retried every 250 ms instead of every 2 s.
+
+One stream and one commit for all sources of a database would also remove those errors, but changes the log's commands. Refusing the configuration would break owners who never move a row.
+
+**What remains.** Sources that spell the URL or the header's mapping differently are not recognized, and items that move between two sources of one table are not atomic.
+
+**Test.** `SharedTableTest`.

@@ -11,6 +11,8 @@ import io.docfed.capture.mirror.BatchComparison;
 import io.docfed.capture.mirror.CaptureWriter;
 import io.docfed.capture.mirror.LoadWriter;
 import io.docfed.capture.mirror.MirrorReader;
+import io.docfed.capture.mirror.TableSiblings;
+import io.docfed.commitlog.FeatureLevel;
 import io.docfed.commitlog.capture.CaptureRequest;
 import io.docfed.commitlog.capture.CaptureStatus;
 import io.docfed.commitlog.capture.InvalidRow;
@@ -25,6 +27,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.source.client.VersionFloor;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -109,7 +112,7 @@ final class BatchCommitter {
                 : "changed in its database");
     BatchComparison.Result result =
         new BatchComparison(
-                environment.source(),
+                environment,
                 batch,
                 IdRange.ALL,
                 mirror,
@@ -145,6 +148,9 @@ final class BatchCommitter {
       CommitRecord.@Nullable Body body,
       boolean isAvailable) {
     MirrorCondition condition = result.state().condition().withAvailability(isAvailable);
+    if (!condition.fitsFormat3() && !hasFormat4()) {
+      condition = condition.reduceToFormat3();
+    }
     boolean changesCondition =
         lease.getCheckpoint().isInitial() || !condition.equals(state.condition());
     BatchComparison.State next = new BatchComparison.State(condition, result.state().hiddenIds());
@@ -163,6 +169,22 @@ final class BatchCommitter {
     }
     state = next;
     knownSharedIds = IdList.EMPTY;
+  }
+
+  private boolean hasFormat4() {
+    return FeatureLevel.isReached(
+        FeatureLevel.RELEASE_0_4, environment.log(), environment.lifetime());
+  }
+
+  /** Returns whether a scan could list most of the invalid rows that the mirror does not. */
+  boolean hasRoomForUnlistedRows() {
+    MirrorCondition condition = state.condition();
+    if (!condition.hasUnlistedRows()) {
+      return false;
+    }
+    int maxCount =
+        hasFormat4() ? MirrorCondition.MAX_INVALID_ROWS : MirrorCondition.MAX_FORMAT_3_ROWS;
+    return condition.invalidRows().size() <= maxCount / 2;
   }
 
   private Checkpoint createCheckpoint(BatchComparison.State next, Progress progress) {
@@ -208,19 +230,30 @@ final class BatchCommitter {
     }
   }
 
-  /** Returns the ids of the withheld headers that the other partitions have given up. */
+  /**
+   * Returns the ids of the withheld headers that the other partitions have given up, and of the
+   * moved ones that they have taken.
+   */
   IdList findReleasedIds() {
-    IdList ids =
-        IdList.copyOf(
-            state.condition().invalidRows().stream()
-                .filter(InvalidRow::hasSharedId)
-                .map(row -> requireNonNull(row.key().id()))
-                .toList());
+    IdList sharedIds = listInvalidIds(InvalidRow::hasSharedId);
+    IdList movedIds = listInvalidIds(TableSiblings::isMovedHeader);
+    if (sharedIds.isEmpty() && movedIds.isEmpty()) {
+      return IdList.EMPTY;
+    }
     try {
-      return ids.isEmpty() ? ids : ids.subtract(new MirrorReader(environment).findSharedIds(ids));
+      IdList heldIds = new MirrorReader(environment).findSharedIds(sharedIds.union(movedIds));
+      return sharedIds.subtract(heldIds).union(heldIds.subtract(sharedIds));
     } catch (DocfedException e) {
       LOG.debug("Cannot compare the withheld ids of {}: {}", environment.source(), e.getMessage());
       return IdList.EMPTY;
     }
+  }
+
+  private IdList listInvalidIds(Predicate<InvalidRow> isListed) {
+    return IdList.copyOf(
+        state.condition().invalidRows().stream()
+            .filter(isListed)
+            .map(row -> requireNonNull(row.key().id()))
+            .toList());
   }
 }

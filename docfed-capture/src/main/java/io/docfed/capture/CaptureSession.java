@@ -95,6 +95,10 @@ final class CaptureSession implements AutoCloseable {
 
   private long nextCommitNanos;
   private long nextStatusNanos;
+  private long nextIdRetryNanos;
+
+  /** False from a retry until its batch has committed, which a further read would delay. */
+  private boolean isIdRetryAllowed = true;
 
   /** Null during work that may take long although the database answers. */
   private volatile @Nullable Long stepStartNanos;
@@ -162,6 +166,7 @@ final class CaptureSession implements AutoCloseable {
     batch = new Batch(environment.limits().batch(), isScanning);
     nextCommitNanos = environment.clock().getAsLong();
     nextStatusNanos = nextCommitNanos + STATUS_INTERVAL_NANOS;
+    nextIdRetryNanos = nextCommitNanos + RETRY_DELAY_NANOS;
   }
 
   /**
@@ -208,9 +213,12 @@ final class CaptureSession implements AutoCloseable {
     if (getNanosUntil(nextStatusNanos) <= 0) {
       lease.setRetainedBytes(stream.checkRetainedBytes());
       nextStatusNanos = environment.clock().getAsLong() + STATUS_INTERVAL_NANOS;
-      if (isPositionLogged && !isInTransaction) {
-        retrySharedIds();
-      }
+    }
+    if (getNanosUntil(nextIdRetryNanos) <= 0
+        && isPositionLogged
+        && !isInTransaction
+        && isIdRetryAllowed) {
+      retrySharedIds();
     }
     if (isScanning
         && !stream.scanNextRanges(
@@ -386,8 +394,8 @@ final class CaptureSession implements AutoCloseable {
     batch = new Batch(environment.limits().batch(), false);
     freshAsOf = null;
     unreadIds = null;
-    if (condition.hasUnlistedRows()
-        && condition.invalidRows().size() <= MirrorCondition.MAX_INVALID_ROWS / 2) {
+    isIdRetryAllowed = true;
+    if (committer.hasRoomForUnlistedRows()) {
       throw new ContinuityException(
           "there were too many invalid rows to list, and most of the listed ones have changed");
     }
@@ -420,10 +428,14 @@ final class CaptureSession implements AutoCloseable {
     isPostponed = true;
   }
 
-  /** Admits the withheld headers whose ids the other partitions have given up. */
+  /** Decides again about the withheld headers whose ids the other partitions have taken or lost. */
   private void retrySharedIds() {
+    stepStartNanos = null;
     IdList ids = committer.findReleasedIds();
+    nextIdRetryNanos = environment.clock().getAsLong() + RETRY_DELAY_NANOS;
+    stepStartNanos = environment.clock().getAsLong();
     if (!ids.isEmpty()) {
+      isIdRetryAllowed = false;
       stream.verifyContinuity();
       rereadDocuments(ids);
     }

@@ -170,7 +170,7 @@ final class MirrorVerifier {
       MirrorCondition condition = session.getCondition();
       BatchComparison.Result result =
           new BatchComparison(
-                  environment.source(),
+                  environment,
                   batch,
                   IdRange.ALL,
                   new MirrorReader(environment),

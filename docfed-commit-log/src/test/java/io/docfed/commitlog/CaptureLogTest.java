@@ -231,7 +231,7 @@ class CaptureLogTest {
         body == null
             ? null
             : new CaptureRequest.Change(
-                body, checkedSnapshot, new MirrorCondition(true, List.of(), false)));
+                body, checkedSnapshot, new MirrorCondition(true, List.of(), List.of())));
   }
 
   private static CommitRecord.Capture createCapture(String sourceName, long id, Kind kind) {

@@ -331,7 +331,7 @@ public final class AttemptRegistry {
    * invalid.
    */
   synchronized boolean mayHaveInvalidRow(RowSelection selection) {
-    return condition.hasUnlistedRows()
+    return condition.mayHaveUnlistedRow(selection.id())
         || condition.invalidRows().stream()
             .anyMatch(
                 row -> selection.id().equals(row.key().id()) && selection.contains(row.key()));

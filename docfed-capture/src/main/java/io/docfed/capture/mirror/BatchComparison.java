@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import io.docfed.capture.CaptureEnvironment;
 import io.docfed.capture.batch.Batch;
 import io.docfed.capture.batch.RowState;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.commitlog.capture.CaptureRequest;
+import io.docfed.commitlog.capture.InvalidRow;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
@@ -27,7 +29,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +76,11 @@ public final class BatchComparison {
   }
 
   private final Source source;
+  private final TableSiblings siblings;
+
+  /** The moved headers that were withheld before the batch. */
+  private final Set<RowKey> movedKeys;
+
   private final Batch batch;
   private final MirrorReader mirror;
   private final ChangeSink sink;
@@ -100,7 +109,7 @@ public final class BatchComparison {
    * @param knownSharedIds the batch's headers to withhold although the mirror has them
    */
   public BatchComparison(
-      Source source,
+      CaptureEnvironment environment,
       Batch batch,
       IdRange range,
       MirrorReader mirror,
@@ -108,7 +117,13 @@ public final class BatchComparison {
       State state,
       boolean checksNewIds,
       IdList knownSharedIds) {
-    this.source = source;
+    source = environment.source();
+    siblings = TableSiblings.find(environment.federation(), source);
+    movedKeys =
+        state.condition().invalidRows().stream()
+            .filter(TableSiblings::isMovedHeader)
+            .map(InvalidRow::key)
+            .collect(Collectors.toSet());
     this.batch = batch;
     this.mirror = mirror;
     this.sink = sink;
@@ -219,6 +234,9 @@ public final class BatchComparison {
         invalidRows.addRow(key, CapturedRow.of(after), view.fields(), problem, true);
         after = null;
       }
+      if (after == null && (before != null || wasInvalid || movedKeys.contains(key))) {
+        withholdMovedHeader(key, state.row(), view);
+      }
       if (after == null) {
         addHiddenIdIf(wasInvalid && !invalidRows.containsKey(key), id);
       } else if (before == null
@@ -237,6 +255,17 @@ public final class BatchComparison {
     }
     addChange(id, view, before, after);
     return after != null;
+  }
+
+  /** Without this, no mirror would know of the document until the sibling has committed. */
+  private void withholdMovedHeader(RowKey key, @Nullable CapturedRow row, FragmentView view) {
+    if (row != null
+        && !row.mayMatch(view.selection())
+        && siblings.selectHeader(row.values())
+        && !sharedIds.get().contains(requireNonNull(key.id()))) {
+      invalidRows.addRow(
+          key, row, view.fields(), "source " + source + " " + TableSiblings.MOVE_PROBLEM, false);
+    }
   }
 
   private boolean isSharedId(DocumentId id, boolean isNew) {

@@ -63,7 +63,7 @@ public final class LoadWriter {
           () -> {
             BatchComparison.Result result =
                 new BatchComparison(
-                        environment.source(),
+                        environment,
                         batch,
                         range,
                         new MirrorReader(environment),

@@ -16,6 +16,11 @@ import java.util.Set;
  */
 public record InvalidRow(
     RowKey key, Row values, Set<Integer> unknownFields, String problem, boolean hasSharedId) {
+  /** Returns another row with the same problem. */
+  InvalidRow withRow(RowKey otherKey, Row otherValues) {
+    return new InvalidRow(otherKey, otherValues, unknownFields, problem, hasSharedId);
+  }
+
   void write(ByteWriter output) {
     key.write(output);
     values.write(output);

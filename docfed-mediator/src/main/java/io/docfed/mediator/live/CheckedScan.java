@@ -9,7 +9,7 @@ import io.docfed.model.id.DocumentId;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckedScan implements Iterator<AssembledDocument> {
   private final Iterator<AssembledDocument> documents;
-  private final Map<DocumentId, InvalidRow> incompleteDocuments;
+  private final Consumer<DocumentId> resultCheck;
   private final Comparator<DocumentId> idOrder;
 
   /** The first row in the scan's order whose document may belong in the result. */
@@ -28,9 +28,9 @@ final class CheckedScan implements Iterator<AssembledDocument> {
       Iterator<AssembledDocument> documents,
       Scan scan,
       List<InvalidRow> uncertainRows,
-      Map<DocumentId, InvalidRow> incompleteDocuments) {
+      Consumer<DocumentId> resultCheck) {
     this.documents = documents;
-    this.incompleteDocuments = incompleteDocuments;
+    this.resultCheck = resultCheck;
     idOrder = scan.order().descending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
     for (InvalidRow row : uncertainRows) {
       if (scan.order().field() != null || row.key().id() == null) {
@@ -64,10 +64,7 @@ final class CheckedScan implements Iterator<AssembledDocument> {
         && idOrder.compare(getId(firstUncertainRow), document.id()) <= 0) {
       throw InvalidRowCheck.createError(firstUncertainRow);
     }
-    InvalidRow row = incompleteDocuments.get(document.id());
-    if (row != null) {
-      throw InvalidRowCheck.createError(row);
-    }
+    resultCheck.accept(document.id());
     return document;
   }
 }

@@ -1,8 +1,10 @@
 package io.docfed.mediator.live;
 
+import com.google.common.collect.Iterables;
 import io.docfed.commitlog.capture.InvalidRow;
 import io.docfed.commitlog.capture.MirrorCondition;
 import io.docfed.commitlog.capture.MirrorHeads;
+import io.docfed.commitlog.capture.UnlistedRows;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.catalog.Shard;
@@ -45,10 +47,19 @@ record GuardedClient(LiveSources live, SourceClient client, boolean allowsShared
     if (problem != null) {
       throw LiveSources.createStaleError(Map.of(source.name(), problem));
     }
-    InvalidRowCheck.checkAllAreListed(source, condition);
     for (Source other : live.getSources()) {
-      for (InvalidRow row :
-          live.getCondition(other, heads.getHead(other.name()), deadline).invalidRows()) {
+      MirrorCondition otherCondition =
+          live.getCondition(other, heads.getHead(other.name()), deadline);
+      for (UnlistedRows rows : otherCondition.unlistedRows()) {
+        boolean mayShareIds =
+            rows.hasSharedIds() && live.getFederation().getRootGroup().sources().contains(other);
+        if ((other.equals(source) || (mayShareIds && !allowsSharedIds))
+            && Iterables.any(ids, rows::mayHaveId)) {
+          throw new InvalidRowException(
+              InvalidRowCheck.describeUnlistedProblem(other, otherCondition));
+        }
+      }
+      for (InvalidRow row : otherCondition.invalidRows()) {
         DocumentId id = row.key().id();
         if (id != null
             && ids.contains(id)

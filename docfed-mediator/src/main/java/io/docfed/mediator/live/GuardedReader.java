@@ -207,7 +207,7 @@ final class GuardedReader implements DocumentReader {
     List<InvalidRow> uncertainRows =
         invalidRows.findUncertainRows(scan.filter(), searchFields, reader);
     return new CheckedScan(
-        reader.scan(scan), scan, uncertainRows, invalidRows.findIncompleteDocuments(fields));
+        reader.scan(scan), scan, uncertainRows, invalidRows.createResultCheck(fields));
   }
 
   @Override

@@ -2,30 +2,34 @@ package io.docfed.mediator.live;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.docfed.commitlog.capture.InvalidRow;
 import io.docfed.commitlog.capture.MirrorCondition;
+import io.docfed.commitlog.capture.UnlistedRows;
 import io.docfed.mediator.read.DocumentReader;
 import io.docfed.mediator.read.Projection;
 import io.docfed.mediator.read.ReaderOptions;
 import io.docfed.mediator.read.Scan;
 import io.docfed.model.DocfedException;
-import io.docfed.model.ErrorCode;
 import io.docfed.model.catalog.Federation;
-import io.docfed.model.catalog.FragmentView;
 import io.docfed.model.catalog.Source;
 import io.docfed.model.expression.ComparisonOperator;
 import io.docfed.model.expression.EvaluationContext;
 import io.docfed.model.expression.Expression;
 import io.docfed.model.expression.Interpreter;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.id.IdList;
+import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
-import io.docfed.model.schema.Fragment;
 import io.docfed.model.schema.Schema;
 import io.docfed.model.subquery.Order;
 import io.docfed.model.value.Document;
 import io.docfed.planner.logical.Expressions;
+import io.docfed.planner.rewrite.Condition;
+import io.docfed.planner.rewrite.FilterNormalizer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +55,22 @@ final class InvalidRowCheck {
     }
   }
 
+  /** Unlisted rows, which leave these fields unknown. With {@code _version}, they are headers. */
+  private record UnknownRange(UnlistedRows rows, Set<Field> fields, String problem) {
+    boolean isRoot() {
+      return fields.contains(Schema.VERSION_FIELD);
+    }
+
+    boolean affects(Set<Field> readFields) {
+      return isRoot() || !Collections.disjoint(fields, readFields);
+    }
+  }
+
   private final Federation federation;
   private final ReaderOptions options;
   private final List<InvalidRow> rootHeaders = new ArrayList<>();
   private final List<UnknownPart> parts = new ArrayList<>();
+  private final List<UnknownRange> ranges = new ArrayList<>();
 
   InvalidRowCheck(Federation federation, ReaderOptions options) {
     this.federation = federation;
@@ -61,45 +78,48 @@ final class InvalidRowCheck {
   }
 
   static DocfedException createError(InvalidRow row) {
-    return new InvalidRowException(row);
+    return new InvalidRowException(row.problem());
   }
 
-  static void checkAllAreListed(Source source, MirrorCondition condition) {
-    if (condition.hasUnlistedRows()) {
-      throw new DocfedException(
-          ErrorCode.SOURCE_ERROR,
-          "source %s has over %d invalid rows, such as: %s"
-              .formatted(
-                  source,
-                  MirrorCondition.MAX_INVALID_ROWS,
-                  condition.invalidRows().stream()
-                      .map(InvalidRow::problem)
-                      .findFirst()
-                      .orElse("")));
-    }
+  static String describeUnlistedProblem(Source source, MirrorCondition condition) {
+    return "source %s has over %d invalid rows, such as: %s"
+        .formatted(
+            source,
+            condition.invalidRows().size(),
+            condition.invalidRows().stream().map(InvalidRow::problem).findFirst().orElse(""));
   }
 
   /** Of a source that the read does not need, only the ids that it shares with others matter. */
   void addSource(Source source, MirrorCondition condition, boolean isRelevant) {
+    if (condition.invalidRows().isEmpty() && !condition.hasUnlistedRows()) {
+      return;
+    }
+    Set<Field> nonRootFields = listNonRootFields();
+    Map<Integer, Set<Field>> fieldsByFragment = new HashMap<>();
     if (isRelevant) {
-      checkAllAreListed(source, condition);
+      source
+          .views()
+          .forEach(
+              view -> fieldsByFragment.put(view.fragment().index(), Set.copyOf(view.fields())));
     }
     for (InvalidRow row : condition.invalidRows()) {
       if (row.hasSharedId()) {
-        parts.add(new UnknownPart(row, listNonRootFields()));
+        parts.add(new UnknownPart(row, nonRootFields));
       }
-      // The condition of an earlier snapshot may name a collection that has been dropped since.
-      Fragment fragment = federation.getSchema().findFragment(row.key().fragmentIndex());
-      FragmentView view = fragment == null ? null : source.findView(fragment);
-      if (!isRelevant || view == null) {
-        continue;
-      }
-      List<Field> fields = view.fields();
-      if (fields.contains(Schema.VERSION_FIELD)) {
+      Set<Field> fields = fieldsByFragment.get(row.key().fragmentIndex());
+      if (fields != null && fields.contains(Schema.VERSION_FIELD)) {
         rootHeaders.add(row);
-      } else if (row.key().id() != null) {
-        parts.add(new UnknownPart(row, Set.copyOf(fields)));
+      } else if (fields != null && row.key().id() != null) {
+        parts.add(new UnknownPart(row, fields));
       }
+    }
+    for (UnlistedRows rows : condition.unlistedRows()) {
+      Set<Field> fields = new HashSet<>();
+      if (rows.hasSharedIds() && federation.getRootGroup().sources().contains(source)) {
+        fields.addAll(nonRootFields);
+      }
+      Maps.filterKeys(fieldsByFragment, rows::includesFragment).values().forEach(fields::addAll);
+      ranges.add(new UnknownRange(rows, fields, describeUnlistedProblem(source, condition)));
     }
   }
 
@@ -111,11 +131,11 @@ final class InvalidRowCheck {
   }
 
   boolean isEmpty() {
-    return rootHeaders.isEmpty() && parts.isEmpty();
+    return rootHeaders.isEmpty() && parts.isEmpty() && ranges.isEmpty();
   }
 
-  /** Returns the documents of which one of the fields, or the header, is unknown. */
-  Map<DocumentId, InvalidRow> findIncompleteDocuments(Set<Field> fields) {
+  /** Returns the documents of which a listed row leaves one of the fields unknown. */
+  private Map<DocumentId, InvalidRow> findIncompleteDocuments(Set<Field> fields) {
     Map<DocumentId, InvalidRow> rowsById = new HashMap<>();
     for (UnknownPart part : parts) {
       if (!Collections.disjoint(part.fields(), fields)) {
@@ -136,23 +156,80 @@ final class InvalidRowCheck {
 
   /** Throws SOURCE_ERROR if the header or one of the fields is unknown for any of the ids. */
   void checkIds(Iterable<DocumentId> ids, Set<Field> fields) {
-    Map<DocumentId, InvalidRow> rowsById = findUnknownDocuments(fields);
-    for (DocumentId id : ids) {
+    ids.forEach(createIdCheck(findUnknownDocuments(fields), fields));
+  }
+
+  /** Returns a check like {@link #checkIds} for the documents that a scan has found. */
+  Consumer<DocumentId> createResultCheck(Set<Field> fields) {
+    return createIdCheck(findIncompleteDocuments(fields), fields);
+  }
+
+  private Consumer<DocumentId> createIdCheck(
+      Map<DocumentId, InvalidRow> rowsById, Set<Field> fields) {
+    List<UnknownRange> readRanges = listReadRanges(fields);
+    return id -> {
       if (rowsById.containsKey(id)) {
         throw createError(rowsById.get(id));
       }
+      for (UnknownRange range : readRanges) {
+        if (range.rows().mayHaveId(id)) {
+          throw new InvalidRowException(range.problem());
+        }
+      }
+    };
+  }
+
+  /** Throws under a row filter, because the bounds are the ids of documents that it may hide. */
+  private List<UnknownRange> listReadRanges(Set<Field> fields) {
+    List<UnknownRange> readRanges = ranges.stream().filter(range -> range.affects(fields)).toList();
+    if (!readRanges.isEmpty() && !options.rowFilter().equals(Expression.TRUE)) {
+      throw new InvalidRowException(readRanges.getFirst().problem());
     }
+    return readRanges;
+  }
+
+  /** Returns whether a conjunct on the identity dismisses every one of the rows. */
+  private static boolean excludesRows(List<Condition> conjuncts, UnlistedRows rows) {
+    IdRange ids = rows.ids();
+    return conjuncts.stream()
+        .anyMatch(
+            conjunct ->
+                switch (conjunct) {
+                  case Condition.IdIn(IdList listedIds) ->
+                      !Iterables.any(listedIds, rows::mayHaveId);
+                  case Condition.IdWithin(IdRange range) ->
+                      !rows.hasInvalidIds() && (ids == null || ids.intersect(range).isEmpty());
+                  default -> false;
+                });
+  }
+
+  private static boolean excludesId(List<Condition> conjuncts, @Nullable DocumentId id) {
+    for (Condition conjunct : conjuncts) {
+      if (id != null && conjunct instanceof Condition.IdIn(IdList ids) && !ids.contains(id)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
    * Returns the rows whose documents may match the filter, although their header or one of the
-   * fields is unknown. The fields include those that the filter and the row filter read.
+   * fields is unknown, or throws if an unlisted one may. The fields include those that the filter
+   * and the row filter read.
    */
   List<InvalidRow> findUncertainRows(Expression filter, Set<Field> fields, DocumentReader reader) {
     List<Expression> conjuncts = Expressions.getConjuncts(filter);
+    List<Condition> conditions =
+        new FilterNormalizer(federation, options.parameters()).normalize(filter).getConjuncts();
+    for (UnknownRange range : listReadRanges(fields)) {
+      if (!excludesRows(conditions, range.rows())) {
+        throw new InvalidRowException(range.problem());
+      }
+    }
     List<InvalidRow> uncertain = new ArrayList<>();
     rootHeaders.stream()
         .filter(this::isVisible)
+        .filter(row -> !excludesId(conditions, row.key().id()))
         .filter(
             row ->
                 conjuncts.stream()
@@ -171,7 +248,8 @@ final class InvalidRowCheck {
                 UnknownPart::fields, Collectors.mapping(UnknownPart::row, Collectors.toList())))
         .forEach(
             (unknownFields, rows) ->
-                uncertain.addAll(selectPossibleMatches(rows, unknownFields, filter, reader)));
+                uncertain.addAll(
+                    selectPossibleMatches(rows, unknownFields, filter, conditions, reader)));
     return uncertain;
   }
 
@@ -225,10 +303,19 @@ final class InvalidRowCheck {
 
   /** Evaluates the conjuncts that need none of unknownFields. */
   private List<InvalidRow> selectPossibleMatches(
-      List<InvalidRow> rows, Set<Field> unknownFields, Expression filter, DocumentReader reader) {
+      List<InvalidRow> allRows,
+      Set<Field> unknownFields,
+      Expression filter,
+      List<Condition> conditions,
+      DocumentReader reader) {
     if (!Collections.disjoint(collectFields(options.rowFilter()), unknownFields)) {
       // The position of a row in the scan would disclose the id of a hidden document.
-      throw createError(rows.getFirst());
+      throw createError(allRows.getFirst());
+    }
+    List<InvalidRow> rows =
+        allRows.stream().filter(row -> !excludesId(conditions, row.key().id())).toList();
+    if (rows.isEmpty()) {
+      return rows;
     }
     DataType idType = federation.getSchema().identityType();
     List<Expression> conjuncts = new ArrayList<>();

@@ -1,6 +1,5 @@
 package io.docfed.mediator.live;
 
-import io.docfed.commitlog.capture.InvalidRow;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 
@@ -8,7 +7,7 @@ import io.docfed.model.ErrorCode;
 public final class InvalidRowException extends DocfedException {
   private static final long serialVersionUID = 1;
 
-  InvalidRowException(InvalidRow row) {
-    super(ErrorCode.SOURCE_ERROR, row.problem());
+  InvalidRowException(String problem) {
+    super(ErrorCode.SOURCE_ERROR, problem);
   }
 }

@@ -383,21 +383,60 @@ class LiveCaptureTest {
   }
 
   @Test
-  void tooManyInvalidRowsFailTheSourceUntilTheyAreCorrected() throws Exception {
+  void unlistedInvalidRowsFailOnlyTheirIdRangeUntilTheyAreCorrected() throws Exception {
     cluster.execute(
         "stock",
-        "INSERT INTO lines (order_id, number, quantity) SELECT 17, generate_series(100, 1300), 5000000000");
-    assertThat(
-            cluster
-                .queryCurrent("SELECT * FROM orders WHERE order_id = 1")
-                .requireError(502, "SOURCE_ERROR"))
-        .contains("over 1000 invalid rows");
-    cluster.queryCurrent("SELECT count(*) FROM orders").requireSuccess();
+        "INSERT INTO lines (order_id, number, quantity) SELECT 17, generate_series(100, 10099), 5000000000");
+    cluster
+        .awaitAnswer(LiveCluster.createCurrentQuery("SELECT * FROM orders WHERE order_id = 1"))
+        .requireSuccess();
+    cluster.execute(
+        "stock",
+        "INSERT INTO lines (order_id, number, quantity) VALUES (1017, 100, 5000000000), (1019, 100, 5000000000)");
+    for (String sql :
+        List.of(
+            "SELECT * FROM orders WHERE order_id = 1019",
+            "SELECT * FROM orders WHERE order_id > 1000",
+            "SELECT sum(quantity) FROM lines WHERE order_id > 1000")) {
+      assertThat(cluster.queryCurrent(sql).requireError(502, "SOURCE_ERROR"))
+          .contains("over 10000 invalid rows");
+    }
+    for (String sql :
+        List.of(
+            "SELECT * FROM orders WHERE order_id = 1",
+            "SELECT sum(quantity) FROM lines WHERE order_id BETWEEN 1001 AND 1010",
+            "SELECT count(*) FROM orders")) {
+      cluster.queryCurrent(sql).requireSuccess();
+    }
 
-    cluster.execute("stock", "UPDATE lines SET quantity = 1 WHERE order_id = 17");
+    cluster.execute("stock", "DELETE FROM lines WHERE quantity = 5000000000");
     Polling.waitUntil(
         "the source has resynchronized",
-        () -> cluster.getClient().getDocument("orders", 17).status() == 200);
+        () -> cluster.getClient().getDocument("orders", 1019).status() == 200);
+  }
+
+  @Test
+  void thousandsOfInvalidHeadersFailOnlyTheQueriesThatCouldMatchThem() throws Exception {
+    cluster.execute(
+        "north",
+        "INSERT INTO %s (ref, state, cents) SELECT generate_series(50001, 53000), '?', 999"
+            .formatted(ORDERS));
+    cluster
+        .awaitAnswer(
+            LiveCluster.createCurrentQuery("SELECT count(*) FROM orders WHERE total = 9.99"))
+        .requireError(502, "SOURCE_ERROR");
+    cluster.getClient().getDocument("orders", 53000).requireError(502, "SOURCE_ERROR");
+    cluster.queryCurrent("SELECT count(*) FROM orders WHERE total < 9").requireSuccess();
+    cluster.getClient().getDocument("orders", 1001).requireSuccess();
+    cluster
+        .getClient()
+        .sendAmendment(
+            "orders",
+            1001,
+            Json.parse("{\"upsert\": {\"notes\": [{\"number\": 9, \"text\": \"valid\"}]}}"))
+        .requireSuccess();
+
+    cluster.execute("north", "DELETE FROM %s WHERE state = '?'".formatted(ORDERS));
   }
 
   @Test
