@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,12 +181,20 @@ final class Ledger {
                     names.formatName(attempt.attemptId()), "version " + attempt.firstNumber())));
   }
 
-  /** Returns the update after which the ledger has no attempt that the log lacks. */
-  Update removeNewerAttempts(long headNumber) {
+  /**
+   * Returns the update after which the ledger has no attempt that the log lacks.
+   *
+   * @param lastSharedNumber returns the commit up to which the database has the log's amendments.
+   *     The watermark of another history does not tell
+   */
+  Update removeNewerAttempts(LongSupplier lastSharedNumber) {
     return createUpdate(
         List.copyOf(unknownEntries.values()),
         hasUnknownWatermark
-            ? new Watermark(Math.min(watermark.number(), headNumber), "", watermark.historyId())
+            ? new Watermark(
+                Math.min(watermark.number(), lastSharedNumber.getAsLong()),
+                "",
+                watermark.historyId())
             : watermark,
         List.of());
   }

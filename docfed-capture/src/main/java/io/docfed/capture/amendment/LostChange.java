@@ -2,6 +2,7 @@ package io.docfed.capture.amendment;
 
 import com.google.common.collect.Lists;
 import io.docfed.capture.CaptureEnvironment;
+import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
 import io.docfed.model.DocfedException;
@@ -48,6 +49,7 @@ final class LostChange {
   private final CaptureEnvironment environment;
   private final DocumentId id;
   private final Set<Field> generatedFields;
+  private final boolean isCreate;
   private final SortedMap<RowKey, RowChange> changesByKey = new TreeMap<>();
 
   LostChange(
@@ -55,6 +57,7 @@ final class LostChange {
     this.environment = environment;
     this.generatedFields = generatedFields;
     id = amendment.documentId();
+    isCreate = amendment.info().kind() == AmendmentInfo.Kind.CREATE;
     for (ShardChange part : amendment.changes()) {
       if (Shard.parseSourceName(part.shardName()).equals(environment.source().name())) {
         part.change().rows().stream()
@@ -102,6 +105,10 @@ final class LostChange {
    *     write: values that differ from the before-images, and deletes of unmapped data
    */
   void writeRows(LockedDocument document, WriteOrder order, boolean isDryRun) {
+    RowChange header = changesByKey.get(RowKey.ofHeader(id));
+    if (!isCreate && header != null && header.before() == null) {
+      document.markExistingDocument();
+    }
     Set<Integer> insertedFragments = listInsertedCollections();
     if (!insertedFragments.isEmpty()) {
       lockDocumentIfPossible(document);

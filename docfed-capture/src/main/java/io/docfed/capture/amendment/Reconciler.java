@@ -199,9 +199,7 @@ public final class Reconciler {
       if (decision.keepsNewer() && !ledger.describeNewerAttempts().isEmpty()) {
         // First, because nothing reveals a missing id once the ledger agrees with the log.
         getRecords().commitMissingIds();
-        tryUpdate(
-            ledger.removeNewerAttempts(
-                environment.log().readSnapshot(environment.lifetime()).number()));
+        tryUpdate(ledger.removeNewerAttempts(getRecords()::findLastSharedNumber));
       } else if (decision.action() == Reconcile.Action.DISCARD && !selected.isEmpty()) {
         getRevertedAttempts().recordDecision(selected);
         if (tryUpdate(ledger.addAttempts(selected))) {

@@ -13,6 +13,7 @@ import io.docfed.source.node.recovery.AmendmentIds;
 import io.docfed.source.wire.AmendmentRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The entries of a ledger that matter only after the loss of the commit log or its restore. */
 public final class RecoveryRecords {
@@ -88,6 +89,32 @@ public final class RecoveryRecords {
           return true;
         });
     AmendmentIds.commitIds(batch, environment.log(), environment.lifetime());
+  }
+
+  /** Returns the log's last commit with changes whose record the ledger has, or has had. */
+  long findLastSharedNumber() {
+    AtomicLong lastNumber =
+        new AtomicLong(
+            Math.min(
+                RecordRetention.readExpiredNumber(writer),
+                environment.log().readSnapshot(environment.lifetime()).number()));
+    AmendmentRecord.scanLedger(
+        writer,
+        0,
+        amendment -> {
+          Commit.Amendment commit =
+              environment
+                  .log()
+                  .findAmendment(amendment.info().amendmentId(), environment.lifetime());
+          // A record with a later snapshot is that of a resend in another history.
+          if (commit != null
+              && commit.changes().iterator().hasNext()
+              && amendment.number() <= commit.getNumber()) {
+            lastNumber.accumulateAndGet(commit.getNumber(), Math::max);
+          }
+          return true;
+        });
+    return lastNumber.get();
   }
 
   /** Describes the first of the amendments whose ids {@link #commitMissingIds} would commit. */

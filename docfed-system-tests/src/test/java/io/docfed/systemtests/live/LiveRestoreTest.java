@@ -88,7 +88,7 @@ class LiveRestoreTest {
         "postgres",
         "CREATE ROLE keeper; "
             + TABLES.formatted("postgres", "")
-            + "INSERT INTO orders (id) SELECT generate_series(1, 9); CREATE SEQUENCE numbers; ALTER TABLE orders OWNER TO keeper;"
+            + "INSERT INTO orders (id) SELECT generate_series(0, 9); CREATE SEQUENCE numbers; ALTER TABLE orders OWNER TO keeper;"
             + "CREATE FUNCTION add_event() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NULL; END$$;"
                 .formatted(ADD_EVENT.formatted("nextval('numbers')"))
             + "CREATE TRIGGER add_event AFTER UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION add_event()");
@@ -171,6 +171,28 @@ class LiveRestoreTest {
     assertThat(readCurrentRows()).isNotEqualTo(amendedRows);
     assertThat(queryLines(source, "SELECT concat(id) FROM events WHERE id > " + id))
         .containsExactly(String.valueOf(id + 1));
+  }
+
+  /** The database has continued from an earlier point, under another history of the log. */
+  @Test
+  void keepingNewerAmendmentsStillListsTheLostOnes() throws Exception {
+    List<String> tables = List.of("orders", "events", "docfed_postgres_ledger");
+    amendStatus(0, "shared");
+    dumpTables("postgres", tables);
+    amendStatus(3, "lost");
+    String amendedRows = readCurrentRows();
+    execute(
+        "postgres",
+        "UPDATE dump_docfed_postgres_ledger SET detail = '9000000000000000000:ab:cd' WHERE name ~ '^[0-9a-f]+_$'");
+
+    restoreTables("postgres", tables);
+    waitUntilDiverged("postgres", amendedRows);
+
+    Commands.Result listing = runReconcile("postgres", "--keep-newer");
+    assertThat(listing.standardOutput()).contains("document 3,").doesNotContain("document 0,");
+    assertThat(listing.exitCode()).isEqualTo(1);
+    runReconcile("postgres", "--reapply").requireSuccess();
+    assertThat(readCurrentRows()).isEqualTo(amendedRows);
   }
 
   @Test
