@@ -2,6 +2,7 @@ package io.docfed.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.docfed.capture.amendment.AttemptRegistry;
 import io.docfed.capture.amendment.OwnerAmendments;
@@ -18,12 +19,16 @@ import io.docfed.model.id.IdList;
 import io.docfed.model.id.IdRange;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.TableReader;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the mirror with a database whose rows can change without an event, and makes the
@@ -100,6 +105,9 @@ final class MirrorVerifier {
   private void compareOtherDocuments(TableReader database) {
     boolean needsItems = !environment.source().views().getFirst().listsAllDocuments();
     Set<Integer> scannedFragments = new HashSet<>();
+    AttemptRegistry session = requireSession();
+    long eventCount = session.countEventsWithoutId();
+    Map<RowKey, CapturedRow> headersWithoutId = new HashMap<>();
     boolean hasNext = true;
     while (hasNext && (needsItems || scannedFragments.stream().allMatch(index -> index == 0))) {
       Set<DocumentId> scannedIds = new HashSet<>();
@@ -109,6 +117,11 @@ final class MirrorVerifier {
                 scannedFragments.add(key.fragmentIndex());
                 if (key.id() != null && (needsItems || key.isHeader()) && isSelected(key, row)) {
                   scannedIds.add(key.id());
+                } else if (key.id() == null
+                    && key.isHeader()
+                    && isSelected(key, row)
+                    && headersWithoutId.size() <= MirrorCondition.MAX_INVALID_ROWS) {
+                  headersWithoutId.put(key, row);
                 }
               });
       pacer.pauseAfterRead();
@@ -119,6 +132,37 @@ final class MirrorVerifier {
         }
       }
     }
+    if (!listsExactly(session.getCondition(), headersWithoutId)) {
+      pacer.awaitBarrier(session.requestBarrier(null));
+      if (session.countEventsWithoutId() == eventCount
+          && !listsExactly(session.getCondition(), headersWithoutId)) {
+        requestResynchronization(session);
+      }
+    }
+  }
+
+  /** Returns true if that is unknown. */
+  private static boolean listsExactly(
+      MirrorCondition condition, Map<RowKey, CapturedRow> headersWithoutId) {
+    List<InvalidRow> listed =
+        condition.invalidRows().stream()
+            .filter(row -> row.key().id() == null && row.key().isHeader())
+            .toList();
+    return condition.hasUnlistedRows()
+        || (listed.size() == headersWithoutId.size()
+            && listed.stream()
+                .allMatch(row -> hasKnownValues(row, headersWithoutId.get(row.key()))));
+  }
+
+  /** Readers dismiss an invalid row by these values. */
+  private static boolean hasKnownValues(InvalidRow listed, @Nullable CapturedRow row) {
+    return row != null
+        && IntStream.range(0, listed.values().size())
+            .filter(index -> !listed.unknownFields().contains(index))
+            .allMatch(
+                index ->
+                    !row.problemsByField().containsKey(index)
+                        && Objects.equals(listed.values().get(index), row.values().get(index)));
   }
 
   private boolean isSelected(RowKey key, CapturedRow row) {
@@ -152,20 +196,36 @@ final class MirrorVerifier {
     if (differentIds.isEmpty()) {
       return true;
     }
+    requestResynchronization(session);
+    return false;
+  }
+
+  private void requestResynchronization(AttemptRegistry session) {
     amendments.requestResynchronization(
         session,
         "its database has rows that differ from its change log, as after a write with sql_log_bin = 0");
-    return false;
   }
 
   private IdList findDifferentIds(TableReader database, IdList ids, AttemptRegistry session) {
     Set<DocumentId> differentIds = new HashSet<>();
+    Set<DocumentId> outdatedIds = new HashSet<>();
+    Map<RowKey, InvalidRow> invalidRowsByKey =
+        Maps.uniqueIndex(session.getCondition().invalidRows(), InvalidRow::key);
     try (Batch batch = new Batch(environment.limits().batch(), false)) {
       for (FragmentView view : environment.source().views()) {
         int fragmentIndex = view.fragment().index();
         // For a collection, this key is that of a range tombstone.
         ids.forEach(id -> batch.deleteRow(RowKey.of(id, fragmentIndex, null)));
-        database.readRows(fragmentIndex, ids, batch::addRereadRow);
+        database.readRows(
+            fragmentIndex,
+            ids,
+            (key, row) -> {
+              batch.addRereadRow(key, row);
+              InvalidRow listed = invalidRowsByKey.get(key);
+              if (listed != null && !hasKnownValues(listed, row)) {
+                outdatedIds.add(requireNonNull(key.id()));
+              }
+            });
       }
       MirrorCondition condition = session.getCondition();
       BatchComparison.Result result =
@@ -190,7 +250,8 @@ final class MirrorVerifier {
               .collect(Collectors.toSet());
       return IdList.copyOf(differentIds)
           .union(listIds(differentInvalidKeys))
-          .subtract(IdList.copyOf(withheldIds));
+          .subtract(IdList.copyOf(withheldIds))
+          .union(IdList.copyOf(outdatedIds));
     }
   }
 }

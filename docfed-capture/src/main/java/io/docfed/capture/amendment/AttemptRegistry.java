@@ -81,6 +81,7 @@ public final class AttemptRegistry {
   private final Runnable wakeUpSession;
   private MirrorCondition condition = MirrorCondition.NOT_LOADED;
   private long receivedBarrierNumber;
+  private long eventWithoutIdCount;
   private @Nullable DocfedException closedError;
 
   /** The log has committed the attempts with finishedIds, whose echoes the session awaits. */
@@ -150,6 +151,11 @@ public final class AttemptRegistry {
       }
     }
     return condition.hasUnlistedRows() ? IdList.EMPTY : IdList.copyOf(unchangedIds);
+  }
+
+  /** Counts the truncations, and the events of rows whose id is invalid. */
+  public synchronized long countEventsWithoutId() {
+    return eventWithoutIdCount;
   }
 
   synchronized boolean isReleased(String attemptId) {
@@ -243,6 +249,7 @@ public final class AttemptRegistry {
    */
   public synchronized void recordEvent(RowKey key, boolean isDelete) {
     unchangedIds.remove(key.id());
+    eventWithoutIdCount += key.id() == null ? 1 : 0;
     if (!isDelete && !emptyDocumentsByAttempt.isEmpty()) {
       emptyDocumentsByAttempt.values().removeIf(id -> id.equals(key.id()));
     }
@@ -254,6 +261,7 @@ public final class AttemptRegistry {
   /** Only the loss of an attempt's locks lets a truncation reach its rows. */
   public synchronized void recordTruncation() {
     unchangedIds.clear();
+    eventWithoutIdCount++;
     holdBatchIf(_ -> true);
   }
 
