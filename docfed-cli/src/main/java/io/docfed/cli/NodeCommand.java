@@ -61,7 +61,7 @@ final class NodeCommand implements Callable<Integer> {
     ClusterConfig config = addOwnNode(cluster, ClusterConfig.loadWithoutFederation(configFile));
     Topology.Role role = config.getNode(name).getRole();
     if (role != Topology.Role.COMMIT_LOG && role != Topology.Role.AGENT) {
-      config = addOwnNode(cluster, ClusterConfig.load(configFile));
+      config = addOwnNode(cluster, ClusterConfig.loadWithoutPendingNodes(configFile));
     }
     if (printsJvmOptions) {
       NodeConfig node = config.getNode(name);

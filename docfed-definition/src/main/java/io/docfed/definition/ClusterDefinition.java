@@ -7,8 +7,10 @@ import com.google.common.collect.Maps;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.definition.placement.NodeGroup;
 import io.docfed.model.catalog.Federation;
+import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.config.ConfigException;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
@@ -91,12 +93,22 @@ public record ClusterDefinition(
         History.NONE);
   }
 
-  /** Throws a ConfigException if the files have a password, which the log must not keep. */
+  /**
+   * Throws a ConfigException if the files lack a shard's nodes, or have a password, which the log
+   * must not keep.
+   */
   public static ClusterDefinition create(
       long version, Origin origin, ClusterFiles files, History history) {
     Map<String, List<ShardRange>> ranges = new HashMap<>();
     for (Source source : files.federation().getSources()) {
       ranges.put(source.name(), source.ranges());
+      for (Shard shard : files.federation().getShards(source)) {
+        if (files.topology().getReplicas(source.name(), shard.number()).isEmpty()) {
+          throw new ConfigException(
+              "the cluster file has no node of shard %d of source %s; copy it from the directory of the last `docfed cluster apply`"
+                  .formatted(shard.number(), source));
+        }
+      }
       Map<String, Object> options = source.getDatabase().options();
       if (options.containsKey("password")
           || URL_PASSWORD.matcher(String.valueOf(options.get("url"))).find()) {

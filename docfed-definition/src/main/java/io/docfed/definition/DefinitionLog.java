@@ -22,6 +22,8 @@ public final class DefinitionLog {
   private static final String PROPOSAL_KEY = "cluster-definition-proposal";
 
   private final CommitLog log;
+  private @Nullable Long seenExpiryMillis;
+  private Deadline announcementExpiry = Deadline.afterMillis(0);
 
   /** The log must not be bound to a version. */
   public DefinitionLog(CommitLog log) {
@@ -117,11 +119,27 @@ public final class DefinitionLog {
   /** Returns the unexpired proposal that would follow activeVersion, or null. */
   public @Nullable Proposal findProposal(long activeVersion, Deadline deadline) {
     Proposal proposal = decodeProposal(log.readMetadata(deadline));
-    return proposal != null
-            && proposal.definition().version() == activeVersion + 1
-            && proposal.expiryMillis() > System.currentTimeMillis()
+    boolean isRenewed = recordAnnouncement(proposal == null ? 0 : proposal.expiryMillis());
+    return proposal != null && proposal.definition().version() == activeVersion + 1 && isRenewed
         ? proposal
         : null;
+  }
+
+  /**
+   * Returns whether the announcement is alive. Each renewal changes its expiry, so this process
+   * times it by its own clock, and compares wall clocks only for the first one that it reads.
+   */
+  private synchronized boolean recordAnnouncement(long expiryMillis) {
+    if (seenExpiryMillis == null || seenExpiryMillis != expiryMillis) {
+      long leaseMillis = Proposal.LEASE.toMillis();
+      announcementExpiry =
+          Deadline.afterMillis(
+              seenExpiryMillis == null
+                  ? Math.clamp(expiryMillis - System.currentTimeMillis(), 0, leaseMillis)
+                  : leaseMillis);
+      seenExpiryMillis = expiryMillis;
+    }
+    return !announcementExpiry.isExpired();
   }
 
   /** Replaces any other announcement, whose command may have been killed. */

@@ -9,6 +9,7 @@ import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.NodeDefinition;
 import io.docfed.definition.host.DefinitionHost;
+import io.docfed.definition.host.Retirement;
 import io.docfed.mediator.Mediator;
 import io.docfed.mediator.admission.AdmissionController;
 import io.docfed.mediator.amendment.AmendmentCoordinator;
@@ -71,7 +72,7 @@ public final class MediatorNode implements AutoCloseable {
       Transport transport,
       Consumer<NodeDefinition> adopter) {}
 
-  private record RetiredRuntime(Closer resources, long retirementNanos) {}
+  private record RetiredRuntime(Closer resources, Topology topology, long retirementNanos) {}
 
   private final DefinitionHost.Bootstrap bootstrap;
   private final Path directory;
@@ -168,6 +169,8 @@ public final class MediatorNode implements AutoCloseable {
     } else if (previous == null || previous.definition().getVersion() != definition.getVersion()) {
       if (previous != null) {
         previous.transport().getBinding().setMayAdvance(false);
+        // Opening the next runtime can take longer than an idle removed node stays open.
+        holdRemovedNodes(getTopology(previous.definition()), System.nanoTime(), definition);
       }
       Closer resources = Closer.create();
       try {
@@ -177,7 +180,9 @@ public final class MediatorNode implements AutoCloseable {
         throw e;
       }
       if (previous != null) {
-        retired.add(new RetiredRuntime(previous.resources(), System.nanoTime()));
+        retired.add(
+            new RetiredRuntime(
+                previous.resources(), getTopology(previous.definition()), System.nanoTime()));
       }
       LOG.info(
           "Node {} runs version {} of the cluster definition",
@@ -187,7 +192,20 @@ public final class MediatorNode implements AutoCloseable {
     while (!retired.isEmpty() && isUnused(retired.getFirst())) {
       retired.removeFirst().resources().close();
     }
+    retired.forEach(
+        runtime -> holdRemovedNodes(runtime.topology(), runtime.retirementNanos(), definition));
     return true;
+  }
+
+  /** A request keeps its runtime, and so its nodes, for as long as its snapshot is readable. */
+  private void holdRemovedNodes(Topology earlier, long retirementNanos, NodeDefinition active) {
+    if (System.nanoTime() - retirementNanos < CommitLog.SNAPSHOT_RETENTION.toNanos()
+        && requireNonNull(server).hasRequestBefore(retirementNanos)) {
+      Stream.of(Topology.Role.SOURCE, Topology.Role.VIEW)
+          .flatMap(role -> earlier.getNodes(role).stream())
+          .filter(node -> !active.runsNode(node.name()))
+          .forEach(node -> Retirement.holdNode(node, host.getTransport()));
+    }
   }
 
   /** Keeps the connections, plans and caches. Amendments are routed by the list of mediators. */

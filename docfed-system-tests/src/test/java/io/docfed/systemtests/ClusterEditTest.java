@@ -14,6 +14,7 @@ import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -79,6 +80,20 @@ class ClusterEditTest {
     assertThat(runApply(added).requireSuccess()).contains("add source south");
     assertThat(cluster.fetchStatus().get("south").get("address").asText())
         .endsWith(":" + (cluster.getFirstPort() + 95));
+  }
+
+  @Test
+  void refusesAnApplyWhileAnotherRunsInItsDirectory() throws Exception {
+    runUp(original).requireSuccess();
+    ObjectNode edited = original.deepCopy();
+    edited.withObject("/fields").put("note", "VARCHAR?");
+    Path lockFile = cluster.getDataDirectory().resolve("run/change.lock");
+    try (FileChannel channel =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      var _ = channel.lock();
+      assertThat(runApply(edited).standardError()).contains("another command is changing");
+    }
+    assertThat(runApply(edited).requireSuccess()).contains("Version 2 is active");
   }
 
   @Test

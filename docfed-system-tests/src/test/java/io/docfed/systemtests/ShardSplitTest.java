@@ -26,6 +26,11 @@ import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.ShardSplits;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -116,6 +121,43 @@ class ShardSplitTest {
                 .findValues("sources"))
         .extracting(JsonNode::toString)
         .containsOnly("[\"headers\"]");
+  }
+
+  @Test
+  void idleCursorKeepsTheParentOpen() throws Exception {
+    int orderCount = 60_000;
+    federation =
+        LocalFederation.start(
+            (ObjectNode)
+                new YAMLMapper()
+                    .readTree(
+                        FEDERATION
+                            .formatted("BIGINT")
+                            .replaceFirst("(?s)materialized_views:.*", "materialized_views: {}")),
+            IntStream.range(0, orderCount).mapToObj(this::createOrder).toList(),
+            1);
+    String address = federation.getClusterFile().getNodes("mediator").getFirst().formatAddress(2);
+    try (Connection connection =
+            DriverManager.getConnection(
+                "jdbc:postgresql://" + address + "/docfed",
+                "any",
+                federation.getClient(0).token());
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(100);
+      ResultSet rows = statement.executeQuery("SELECT id, total FROM orders ORDER BY id");
+      splits = new ShardSplits(federation);
+      splits.activate(splits.startLearners("headers", 0));
+
+      // The client pauses for longer than a removed node stays open without a request.
+      Thread.sleep(Duration.ofSeconds(8));
+
+      int rowCount = 0;
+      while (rows.next()) {
+        assertThat(rows.getInt("total")).isEqualTo(rowCount++);
+      }
+      assertThat(rowCount).isEqualTo(orderCount);
+    }
   }
 
   @Test

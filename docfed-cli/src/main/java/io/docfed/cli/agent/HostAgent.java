@@ -2,6 +2,8 @@ package io.docfed.cli.agent;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.NodeProcesses;
@@ -15,6 +17,7 @@ import io.docfed.commitlog.LogDivergedException;
 import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.DefinitionLog;
+import io.docfed.definition.Proposal;
 import io.docfed.definition.StoredJson;
 import io.docfed.definition.placement.AgentReport;
 import io.docfed.definition.placement.Move;
@@ -23,15 +26,19 @@ import io.docfed.definition.placement.PlacementState;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.config.ConfigException;
 import io.docfed.rpc.Routes;
 import io.docfed.rpc.RpcServer;
 import io.docfed.rpc.Topology;
 import io.docfed.rpc.Transport;
+import io.docfed.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +64,7 @@ public final class HostAgent {
   }
 
   private final ClusterDirectory directory;
+  private final String hostName;
   private final ClusterConnection connection;
   private final DefinitionLog definitions;
   private final NodeSupervisor supervisor;
@@ -67,6 +75,7 @@ public final class HostAgent {
   /** Until when the files count as having the present members of the commit log. */
   private volatile Deadline logNodesExpiry = Deadline.afterMillis(0);
 
+  private volatile @Nullable String configProblem;
   private List<Object> loadedState = List.of();
   private @Nullable ClusterDefinition followedVersion;
   private @Nullable PlacementState followedPlacement;
@@ -74,6 +83,7 @@ public final class HostAgent {
 
   private HostAgent(ClusterDirectory directory, String hostName) throws IOException {
     this.directory = directory;
+    this.hostName = hostName;
     config = directory.loadWrittenConfig();
     connection = new ClusterConnection(config);
     Transport transport = connection.getTransport();
@@ -146,7 +156,11 @@ public final class HostAgent {
       throw new DocfedException(
           ErrorCode.SOURCE_UNREACHABLE, "the agent has not inspected its nodes lately");
     }
-    return last.report().withController(controller.isControlling(), controller.getProblems());
+    return last.report()
+        .withController(
+            controller.isControlling(),
+            Stream.concat(Stream.ofNullable(configProblem), controller.getProblems().stream())
+                .toList());
   }
 
   private Topology getLogNodes() {
@@ -220,17 +234,54 @@ public final class HostAgent {
       versions.add(requireNonNull(definitions.findVersion(number, Deadline.after(LOG_TIMEOUT))));
     }
     PlacementFile.update(directory.path(), versions, placement.listLearners());
+    recordRemovedNodes(versions);
     followedVersion = versions.getLast();
     return placement;
+  }
+
+  /**
+   * Keeps this machine from running the nodes that {@code cluster apply} has removed elsewhere. It
+   * handles each version once, because an operator may list such a node again.
+   */
+  private void recordRemovedNodes(List<ClusterDefinition> versions) throws IOException {
+    Path file = directory.getFollowedVersionFile();
+    Long recorded = Files.exists(file) ? Longs.tryParse(Files.readString(file).strip()) : null;
+    long activeVersion = versions.getLast().version();
+    long firstVersion = Math.min(activeVersion, Objects.requireNonNullElse(recorded, 0L));
+    Proposal proposal = definitions.findProposal(activeVersion, Deadline.after(LOG_TIMEOUT));
+    reloadConfig();
+    List<Topology.Node> listed =
+        Lists.transform(config.listNodesOnHost(hostName), NodeConfig::node);
+    PlacementFile previous = PlacementFile.read(directory.path());
+    PlacementFile next =
+        previous.applyRemovals(
+            versions.stream().filter(version -> version.version() >= firstVersion).toList(),
+            listed,
+            proposal == null ? List.of() : proposal.definition().nodes());
+    if (!next.equals(previous)) {
+      next.write(directory.path());
+    }
+    if (recorded == null || recorded != activeVersion) {
+      Files.createDirectories(directory.getRunDirectory());
+      DurableFiles.writeString(file, activeVersion + "\n");
+    }
   }
 
   private void reloadConfig() throws IOException {
     List<Object> state =
         List.of(
             Files.getLastModifiedTime(directory.getClusterFile()),
+            directory.getFederationFile().toFile().lastModified(),
             PlacementFile.read(directory.path()));
     if (!state.equals(loadedState)) {
-      config = directory.loadWrittenConfig();
+      try {
+        config = directory.loadWrittenConfig();
+        configProblem = null;
+      } catch (ConfigException e) {
+        // The last valid files must not bring back a node that has been removed since.
+        config = config.withCurrentPlacement();
+        configProblem = "the agent keeps its last valid files: " + e.getMessage();
+      }
       loadedState = state;
     }
   }

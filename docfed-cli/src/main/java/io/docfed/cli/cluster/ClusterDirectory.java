@@ -171,10 +171,10 @@ public record ClusterDirectory(
 
   private ClusterConfig loadEditedConfig() throws IOException {
     try {
-      return loadConfig();
-    } catch (ConfigException e) {
+      return ClusterConfig.load(getClusterFile());
+    } catch (ConfigException _) {
       if (appliedFile == null) {
-        throw e;
+        return loadConfig();
       }
       return ClusterConfig.load(getClusterFile(), appliedFile);
     }
@@ -246,8 +246,9 @@ public record ClusterDirectory(
         + ClusterConfig.formatPlacement(federation, nodes);
   }
 
+  /** See {@link ClusterConfig#loadWithoutPendingNodes}. */
   public ClusterConfig loadConfig() throws IOException {
-    return ClusterConfig.load(getClusterFile());
+    return ClusterConfig.loadWithoutPendingNodes(getClusterFile());
   }
 
   /**
@@ -360,11 +361,27 @@ public record ClusterDirectory(
     return channel;
   }
 
+  /** Throws while another command changes the definition here. Closing the channel releases it. */
+  FileChannel lockChange() throws IOException {
+    FileChannel channel = openLockFile("change.lock");
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new CommandException(
+          "another command is changing the cluster from " + path + "; wait for it, or stop it");
+    }
+    return channel;
+  }
+
   private FileChannel openLockFile(String name) throws IOException {
     return FileChannel.open(
         Files.createDirectories(getRunDirectory()).resolve(name),
         StandardOpenOption.CREATE,
         StandardOpenOption.WRITE);
+  }
+
+  /** Returns the file with the last version whose removed nodes the agent has recorded. */
+  public Path getFollowedVersionFile() {
+    return getRunDirectory().resolve("followed-version");
   }
 
   public StartMarker getStartMarker() {

@@ -18,6 +18,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,7 +136,16 @@ final class DefinitionUpdate implements AutoCloseable {
    *
    * @param startsAllNodes whether to start every stopped node, and not only the added ones
    */
+  @SuppressWarnings("try") // The lock is only held.
   void apply(Target target, boolean startsAllNodes) throws IOException, InterruptedException {
+    // The files and the added nodes of one command would replace or stop those of another.
+    try (FileChannel _ = directory.lockChange()) {
+      applyLocked(target, startsAllNodes);
+    }
+  }
+
+  private void applyLocked(Target target, boolean startsAllNodes)
+      throws IOException, InterruptedException {
     NodeProcesses processes = new NodeProcesses(directory, target.config());
     List<NodeConfig> localNodes = directory.listLocalNodes(target.config());
     List<NodeConfig> added =

@@ -3,6 +3,7 @@ package io.docfed.cli.cluster;
 import static io.docfed.cli.node.NodeConfig.MEDIATOR_OFFSET;
 import static io.docfed.cli.node.NodeConfig.POSTGRES_OFFSET;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.node.ClusterConfig;
@@ -16,6 +17,7 @@ import io.docfed.rpc.Topology;
 import io.docfed.view.node.ViewLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +103,7 @@ public record LocalLayout(
     // The first member may have been replaced.
     return logNode.getName().equals("commit-log-1") || mediators.isEmpty()
         ? logNode.node().port() - LOG_OFFSET
-        : mediators.getFirst().node().port() - MEDIATOR_OFFSET;
+        : Collections.min(Lists.transform(mediators, node -> node.node().port())) - MEDIATOR_OFFSET;
   }
 
   static void checkLogNodeCount(@Nullable Integer count) {
@@ -233,7 +235,8 @@ public record LocalLayout(
    */
   List<NodeConfig> createNodes(Federation federation, @Nullable ClusterConfig previous) {
     Map<String, NodeConfig> previousNodes = new HashMap<>();
-    int firstSourcePort = (previous == null ? port : getPort(previous)) + SOURCE_OFFSET;
+    int previousPort = previous == null ? port : getPort(previous);
+    int firstSourcePort = previousPort + SOURCE_OFFSET;
     int nextSlot = 0;
     for (NodeConfig node : previous == null ? List.<NodeConfig>of() : previous.nodes()) {
       previousNodes.put(node.getName(), node);
@@ -259,7 +262,8 @@ public record LocalLayout(
       }
     }
     nodes.addAll(
-        createViewNodes(previous == null ? new Topology(List.of()) : previous.getTopology()));
+        createViewNodes(
+            previous == null ? new Topology(List.of()) : previous.getTopology(), previousPort));
     int mediators =
         Objects.requireNonNullElse(
             mediatorCount, previous == null ? 1 : previous.getNodes(Topology.Role.MEDIATOR).size());
@@ -284,7 +288,7 @@ public record LocalLayout(
             .orElse(null);
   }
 
-  private List<NodeConfig> createViewNodes(Topology previous) {
+  private List<NodeConfig> createViewNodes(Topology previous, int previousPort) {
     int previousShardCount = ViewLayout.countShards(previous);
     int replicas =
         Objects.requireNonNullElse(
@@ -303,8 +307,7 @@ public record LocalLayout(
     // A running node keeps its port, and a retired one may still be draining on its own.
     Map<String, Integer> slotsByName = new HashMap<>();
     for (Topology.Node node : previous.getNodes(Topology.Role.VIEW)) {
-      int basePort = previous.getNodes(Topology.Role.COMMIT_LOG).getFirst().port() - LOG_OFFSET;
-      slotsByName.put(node.name(), basePort + PORT_COUNT - 1 - node.port());
+      slotsByName.put(node.name(), previousPort + PORT_COUNT - 1 - node.port());
     }
     PrimitiveIterator.OfInt freeSlots =
         IntStream.iterate(0, slot -> slot + 1)

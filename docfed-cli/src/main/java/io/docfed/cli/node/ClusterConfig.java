@@ -1,6 +1,7 @@
 package io.docfed.cli.node;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.docfed.cli.io.CommandException;
@@ -17,6 +18,7 @@ import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.ShardRange;
 import io.docfed.model.catalog.Source;
+import io.docfed.model.config.ConfigException;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.model.config.ShardRangeReader;
@@ -37,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +65,15 @@ public record ClusterConfig(
   /** The PEM files of this machine. */
   public record TlsFiles(Path authority, Path certificate, Path privateKey) {}
 
+  /** Why files are loaded, which decides how well they must fit each other. */
+  private enum Purpose {
+    /** They become a definition. */
+    DEFINE,
+    /** They may lack the nodes that a change from another machine has added. */
+    RUN,
+    RUN_WITHOUT_PENDING_NODES
+  }
+
   /** Loads and validates a cluster file. Relative paths in it start at its directory. */
   public static ClusterConfig load(Path file) throws IOException {
     return load(file, null);
@@ -78,7 +90,41 @@ public record ClusterConfig(
                 .orElse(null);
     return federationFile == null
         ? create(file, root, null)
-        : create(file, root, federationFile.toString(), ConfigNode.readText(federationFile));
+        : create(
+            file,
+            root,
+            federationFile.toString(),
+            ConfigNode.readText(federationFile),
+            Purpose.RUN);
+  }
+
+  /**
+   * Like {@link #load}, but omits the nodes of sources that the federation file lacks. An operator
+   * lists them before {@code cluster apply --config} adds their source.
+   */
+  public static ClusterConfig loadWithoutPendingNodes(Path file) throws IOException {
+    try {
+      return load(file);
+    } catch (ConfigException refusal) {
+      try {
+        ConfigNode root = readRoot(ConfigNode.load(file));
+        Path federationFile = file.resolveSibling(root.get("federation").asString());
+        ClusterConfig config =
+            create(
+                file,
+                root,
+                federationFile.toString(),
+                ConfigNode.readText(federationFile),
+                Purpose.RUN_WITHOUT_PENDING_NODES);
+        System.err.println(
+            "warning: "
+                + refusal.getMessage()
+                + ". That entry is ignored until `docfed cluster apply` adds the source");
+        return config;
+      } catch (ConfigException _) {
+        throw refusal;
+      }
+    }
   }
 
   /** Loads only what a commit-log node needs, which an edit of the federation cannot invalidate. */
@@ -90,7 +136,11 @@ public record ClusterConfig(
   public static ClusterConfig parse(
       Path file, String text, String federationName, String federationText) {
     return create(
-        file, readRoot(ConfigNode.parse(file.toString(), text)), federationName, federationText);
+        file,
+        readRoot(ConfigNode.parse(file.toString(), text)),
+        federationName,
+        federationText,
+        Purpose.DEFINE);
   }
 
   private static ConfigNode readRoot(ConfigNode root) {
@@ -103,9 +153,12 @@ public record ClusterConfig(
   }
 
   private static ClusterConfig create(
-      Path file, ConfigNode root, String federationName, String federationText) {
+      Path file, ConfigNode root, String federationName, String federationText, Purpose purpose) {
     Federation declared = FederationLoader.parse(federationName, federationText);
-    Map<String, ConfigNode> shards = root.getMap("shards");
+    Predicate<String> isPending =
+        name -> purpose == Purpose.RUN_WITHOUT_PENDING_NODES && declared.findSource(name) == null;
+    Map<String, ConfigNode> shards =
+        Maps.filterKeys(root.getMap("shards"), name -> !isPending.test(name));
     shards.forEach((name, entry) -> NodeConfig.getSource(declared, name, entry));
     PlacementFile placement = PlacementFile.read(file.resolveSibling(""));
     Federation sharded =
@@ -121,25 +174,38 @@ public record ClusterConfig(
                   placement.applyToRanges(source.name(), listed), source.replicaCount());
             });
     Topology topology =
-        new Topology(Lists.transform(readNodes(file, root, sharded), NodeConfig::node));
-    checkShardsHaveNodes(root.get("nodes"), topology, sharded);
+        new Topology(
+            Lists.transform(
+                placement.applyTo(readListedNodes(root, sharded, isPending), sharded),
+                NodeConfig::node));
+    if (purpose == Purpose.DEFINE || placement.isEmpty()) {
+      checkShardsHaveNodes(root.get("nodes"), topology, sharded);
+    }
     Federation placed =
         FederationLoader.applyPlacement(
             sharded,
             source ->
                 source.withPlacement(
                     source.ranges(),
-                    topology
-                        .getReplicas(source.name(), source.ranges().getFirst().getFirstLeafNumber())
-                        .size()));
-    return create(file, root, new ClusterFiles(federationText, placed, topology));
+                    Math.max(
+                        1,
+                        topology
+                            .getReplicas(
+                                source.name(), source.ranges().getFirst().getFirstLeafNumber())
+                            .size())));
+    ClusterConfig config = create(file, root, new ClusterFiles(federationText, placed, topology));
+    return config.withNodes(
+        config.nodes.stream()
+            .filter(node -> node.node().source() == null || !isPending.test(node.node().source()))
+            .toList());
   }
 
   private static ClusterConfig create(Path file, ConfigNode root, @Nullable ClusterFiles files) {
-    List<NodeConfig> nodes = readNodes(file, root, null);
+    List<NodeConfig> listed = readListedNodes(root, null, _ -> false);
+    List<NodeConfig> nodes = PlacementFile.read(file.resolveSibling("")).applyTo(listed, null);
     // Reading the log's members, which corrects the controller's part, needs no federation.
     long logCount =
-        (files == null ? readListedNodes(root, null) : nodes)
+        (files == null ? listed : nodes)
             .stream().filter(node -> node.getRole() == Topology.Role.COMMIT_LOG).count();
     if (!MemberChange.MEMBER_COUNTS.contains((int) logCount)) {
       throw root.get("nodes").createError("expected 3 or 5 commit-log nodes, found " + logCount);
@@ -223,6 +289,11 @@ public record ClusterConfig(
     }
     all.add(agent);
     return withNodes(all);
+  }
+
+  /** Returns this configuration with the changes that the {@link PlacementFile} has by now. */
+  public ClusterConfig withCurrentPlacement() {
+    return withNodes(PlacementFile.read(baseDirectory).applyTo(nodes, null));
   }
 
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
@@ -361,19 +432,13 @@ public record ClusterConfig(
     return new MediatorClient(getUrl(mediator), token, listTrustedCertificates());
   }
 
-  private static List<NodeConfig> readNodes(
-      Path file, ConfigNode root, @Nullable Federation federation) {
-    return PlacementFile.read(file.resolveSibling(""))
-        .applyTo(readListedNodes(root, federation), federation);
-  }
-
   /** Returns the file's nodes without the controller's changes. */
   public static List<NodeConfig> readListedNodes(Path file) throws IOException {
-    return readListedNodes(ConfigNode.load(file), null);
+    return readListedNodes(ConfigNode.load(file), null, _ -> false);
   }
 
   private static List<NodeConfig> readListedNodes(
-      ConfigNode root, @Nullable Federation federation) {
+      ConfigNode root, @Nullable Federation federation, Predicate<String> isOmittedSource) {
     ConfigNode section = root.get("nodes");
     List<NodeConfig> nodes = new ArrayList<>();
     Map<HostAndPort, String> namesByAddress = new HashMap<>();
@@ -381,6 +446,13 @@ public record ClusterConfig(
         .asMap()
         .forEach(
             (name, entry) -> {
+              if (entry
+                  .find("source")
+                  .map(ConfigNode::asString)
+                  .filter(isOmittedSource)
+                  .isPresent()) {
+                return;
+              }
               NodeConfig node = NodeConfig.read(name, entry, federation);
               for (HostAndPort address : node.listAddresses()) {
                 String other = namesByAddress.put(address, name);

@@ -281,12 +281,35 @@ public record PlacementFile(
     }
   }
 
+  /**
+   * Returns this file without {@code proposedNodes} among the removed ones, and with the nodes of
+   * {@code listed} that an operator's version has removed. One that only has another address stays.
+   *
+   * @param versions consecutive ones, of which the first is already recorded
+   */
+  public PlacementFile applyRemovals(
+      List<ClusterDefinition> versions,
+      List<Topology.Node> listed,
+      List<Topology.Node> proposedNodes) {
+    Set<Topology.Node> nextRemoved = new LinkedHashSet<>(removed);
+    versions.stream()
+        .flatMap(version -> version.nodes().stream())
+        .filter(node -> listed.contains(node) && versions.getLast().findNode(node.name()) == null)
+        .forEach(nextRemoved::add);
+    nextRemoved.removeAll(proposedNodes);
+    return new PlacementFile(added, List.copyOf(nextRemoved), learners, rangesBySource);
+  }
+
+  boolean isEmpty() {
+    return equals(EMPTY);
+  }
+
   public void write(Path directory) throws IOException {
     write(StoredObject.ofFile(directory.resolve(NAME)));
   }
 
   public void write(StoredObject file) throws IOException {
-    if (!equals(EMPTY) || file.exists()) {
+    if (!isEmpty() || file.exists()) {
       file.writeContent(output -> output.write(StoredJson.encode(this)));
     }
   }

@@ -2,6 +2,7 @@ package io.docfed.cli.plan;
 
 import static io.docfed.definition.placement.Host.MIN_TOLERANT_SITE_COUNT;
 
+import com.google.common.collect.Sets;
 import io.docfed.cli.node.NodeConfig;
 import io.docfed.commitlog.protocol.MemberChange;
 import io.docfed.model.catalog.Federation;
@@ -9,6 +10,7 @@ import io.docfed.model.catalog.Source;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.schema.DataType;
 import io.docfed.rpc.Topology;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,9 @@ import java.util.stream.Collectors;
  * @param demands the size and the load of each source, each in any unit
  */
 record Inventory(List<Host> hosts, Map<Source, ResourceDemand> demands, RangePolicy rangePolicy) {
+  /** With three members, none can restart while another is down. */
+  static final int PREFERRED_LOG_MEMBER_COUNT = 5;
+
   private static final DataType WEIGHT_TYPE = DataType.decimal(18, 3);
 
   /**
@@ -116,8 +121,44 @@ record Inventory(List<Host> hosts, Map<Source, ResourceDemand> demands, RangePol
   }
 
   static List<Host> readHosts(ConfigNode root, Federation federation) {
-    return root.get("hosts").asMap().entrySet().stream()
-        .map(entry -> readHost(entry.getKey(), entry.getValue(), federation))
+    List<Host> hosts =
+        root.get("hosts").asMap().entrySet().stream()
+            .map(entry -> readHost(entry.getKey(), entry.getValue(), federation))
+            .toList();
+    return hosts.stream().anyMatch(host -> host.roles().contains(Topology.Role.COMMIT_LOG))
+        ? hosts
+        : addLogRoles(hosts);
+  }
+
+  /**
+   * Gives the role commit-log to five hosts, or to three of fewer, taking the sites in turn. Spares
+   * get it too, and hosts that are reserved for sources do not.
+   */
+  private static List<Host> addLogRoles(List<Host> hosts) {
+    List<Host> candidates =
+        hosts.stream().filter(host -> host.sources().isEmpty() && !host.isSpare()).toList();
+    Set<Host> members =
+        candidates.stream()
+            .sorted(
+                Comparator.comparingLong(
+                    host ->
+                        candidates.subList(0, candidates.indexOf(host)).stream()
+                            .filter(earlier -> earlier.site().equals(host.site()))
+                            .count()))
+            .limit(candidates.size() >= PREFERRED_LOG_MEMBER_COUNT ? PREFERRED_LOG_MEMBER_COUNT : 3)
+            .collect(Collectors.toSet());
+    return hosts.stream()
+        .map(
+            host ->
+                members.contains(host) || (host.isSpare() && host.sources().isEmpty())
+                    ? new Host(
+                        host.name(),
+                        host.site(),
+                        Set.copyOf(Sets.union(host.roles(), Set.of(Topology.Role.COMMIT_LOG))),
+                        host.capacity(),
+                        host.sources(),
+                        host.isSpare())
+                    : host)
         .toList();
   }
 

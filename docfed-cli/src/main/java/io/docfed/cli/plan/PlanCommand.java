@@ -129,6 +129,12 @@ public final class PlanCommand implements Callable<Integer> {
     List<NodeConfig> nodes = createNodes(inventory, placement, layout);
     writeDirectories(inventory, ClusterConfig.formatPlacement(placement.federation(), nodes));
     warnOfSingleSites(inventory, nodes);
+    if (inventory.hosts().size() >= Inventory.PREFERRED_LOG_MEMBER_COUNT
+        && inventory.listHosts(Topology.Role.COMMIT_LOG).size()
+            < Inventory.PREFERRED_LOG_MEMBER_COUNT) {
+      System.err.println(
+          "warning: of three commit-log members, none can restart while another is down; give five hosts that role");
+    }
     System.out.printf("%-24s %5s %5s  %s%n", "HOST", "SIZE", "LOAD", "NODES");
     for (Inventory.Host host : inventory.hosts()) {
       Inventory.ResourceDemand used =

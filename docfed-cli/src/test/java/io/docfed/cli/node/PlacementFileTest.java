@@ -1,6 +1,7 @@
 package io.docfed.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.definition.ClusterDefinition;
@@ -8,8 +9,10 @@ import io.docfed.definition.placement.Move;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.ShardLineage;
 import io.docfed.model.catalog.ShardRange;
+import io.docfed.model.config.FederationLoader;
 import io.docfed.rpc.Topology;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -93,6 +96,28 @@ class PlacementFileTest {
   private static Topology.Node createLogNode(int number) {
     return new Topology.Node(
         "log-" + number, Topology.Role.COMMIT_LOG, null, 0, "127.0.0.1", number);
+  }
+
+  @Test
+  void filesRunWithoutTheNodesOfARangeThatWasAddedElsewhereButDefineNothing() throws IOException {
+    Path clusterFile = directory.resolve("cluster.yaml");
+    Files.writeString(clusterFile, ClusterDirectory.formatPreamble("0".repeat(64)) + NODES);
+    Files.writeString(directory.resolve("federation.yaml"), FEDERATION);
+    List<ShardRange> ranges =
+        FederationLoader.parse(
+                FEDERATION.replace(
+                    "orders\"}", "orders\", shards: [{shards: 1}, {from: 100, shards: 1}]}"))
+            .getSources()
+            .getFirst()
+            .ranges();
+    new PlacementFile(List.of(), List.of(), List.of(), Map.of("shop", ranges)).write(directory);
+
+    ClusterConfig config = ClusterConfig.load(clusterFile);
+
+    assertThat(config.nodes()).hasSize(4);
+    assertThatThrownBy(this::loadConfig).hasMessageContaining("no node holds shard 1");
+    assertThatThrownBy(() -> ClusterDefinition.createInitial(config.getFiles(), Instant.EPOCH))
+        .hasMessageContaining("no node of shard 1");
   }
 
   @Test

@@ -194,6 +194,30 @@ class PlanCommandTest {
     assertThatThrownBy(host::loadConfig).hasMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 3", "4, 5", "9, 5"})
+  void choosesTheLogMembersIfNoHostHasTheirRole(int sourceHostCount, int expectedCount)
+      throws IOException {
+    ClusterDirectory host =
+        writePlan(FEDERATION_FILE, formatHosts(sourceHostCount).replace("commit-log, ", ""));
+    assertThat(host.loadConfig().getNodes(Topology.Role.COMMIT_LOG)).hasSize(expectedCount);
+  }
+
+  @Test
+  void listedNodeOfASourceThatIsNotAppliedYetIsIgnored() throws IOException {
+    ClusterDirectory host = writePlan();
+    ClusterConfig expected = host.loadConfig();
+    Files.writeString(
+        host.getClusterFile(),
+        Files.readString(host.getClusterFile())
+            .replace(
+                "nodes:\n",
+                "nodes:\n  south: {role: source, source: south, address: \"host-0:7777\"}\n"));
+
+    assertThat(host.loadConfig().nodes()).isEqualTo(expected.nodes());
+    assertThat(host.loadWrittenConfig().nodes()).isEqualTo(expected.nodes());
+  }
+
   @Test
   void federationFileOverridesTheDefaultOfTwoReplicas() throws IOException {
     Path federationFile =

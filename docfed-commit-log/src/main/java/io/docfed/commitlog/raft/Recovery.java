@@ -41,6 +41,8 @@ final class Recovery implements Runnable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final int ATTEMPTS_PER_WARNING = 200;
+  private static final String EMPTY_START_ADVICE =
+      ". A lost member may start with an empty directory, which asserts that the others' disks are current";
 
   private final MemberDirectory directory;
   private final RecoveryProtocol protocol;
@@ -119,7 +121,9 @@ final class Recovery implements Runnable {
     if (!missingNames.isEmpty()) {
       return missingNames.stream()
           .map(name -> failures.getOrDefault(name, describeUnusableAnswer(name, states.get(name))))
-          .collect(Collectors.joining("; ", "it needs an answer from more members: ", ""));
+          .collect(
+              Collectors.joining(
+                  "; ", "it needs an answer from more members: ", EMPTY_START_ADVICE));
     }
     Membership membership = RecoveryProtocol.selectMembership(own, states);
     if (!history.isNewlyRestored() && RecoveryProtocol.isNewLog(own, states)) {

@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 /** Performs the effects of a {@link ChangeStateMachine} on a cluster. Used by one thread, once. */
 public final class ChangeCoordinator {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
-  private static final Duration PROPOSAL_LEASE = Duration.ofSeconds(30);
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
   private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
@@ -274,7 +273,7 @@ public final class ChangeCoordinator {
   }
 
   private Proposal createProposal() {
-    return new Proposal(proposed, System.currentTimeMillis() + PROPOSAL_LEASE.toMillis());
+    return new Proposal(proposed, System.currentTimeMillis() + Proposal.LEASE.toMillis());
   }
 
   private boolean tryRenew() {

@@ -68,7 +68,7 @@ public final class ViewNode implements AutoCloseable {
       throws IOException {
     ViewNode node = new ViewNode(bootstrap, directory, settings);
     try {
-      node.definitionHost.start(directory, new Routes(), node::switchTo);
+      node.definitionHost.start(directory, node.retirement.addRoute(new Routes()), node::switchTo);
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;

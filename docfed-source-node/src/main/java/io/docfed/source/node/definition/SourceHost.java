@@ -91,7 +91,9 @@ public final class SourceHost implements AutoCloseable {
     try {
       source.host.start(
           directory,
-          new Routes()
+          source
+              .retirement
+              .addRoute(new Routes())
               .addInline(SourceMethods.STATUS, call -> call.respond(source.getStatus().encode()))
               .addBlocking(Vote.METHOD, call -> source.voter.vote(source.active, call).encode()),
           source::switchTo);
