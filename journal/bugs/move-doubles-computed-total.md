@@ -12,6 +12,6 @@ Fixed. An independent tester found it.
 | Give every computed field its default | Loses `created_at` and serial numbers |
 | Write the header and then the items, and reset the fields that the items have changed | Chosen. It costs such a move one more dry run. MySQL refuses the move instead |
 
-A live source's total that is not listed under `computed_fields` has [its own fix](live-move-doubles-unlisted-total.md). A `BEFORE INSERT` trigger still replaces what it sets in a moved row, such as a creation time: the store cannot tell that from a value that must follow the row's new region.
+A live source's total that is not listed under `computed_fields` has [its own fix](live-move-doubles-unlisted-total.md). A `BEFORE INSERT` trigger also replaced a moved row's creation time. `MovedTimes` now sets such times again by an update, so the owner's update triggers still advance `updated_at`. `MovedTimeTest` failed before. Other values that a trigger sets are still replaced: the store cannot tell a serial number from a value that must follow the row's new region.
 
 **Test.** `MovedTotalTest`, which failed before.

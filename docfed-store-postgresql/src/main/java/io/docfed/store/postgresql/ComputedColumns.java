@@ -169,6 +169,8 @@ final class ComputedColumns {
             statementWriter.apply(
                 new DerivedValues(connection, tables.getFirst(), change.id(), statementWriter)
                     .resetComputedValues(change.rows())));
+    statements.addAll(
+        statementWriter.apply(MovedTimes.listUpdates(connection, tables, change.rows())));
     statements.add(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
     Sql.join("; ", statements).execute(connection);
     List<RowChange> rows = new ArrayList<>(change.rows());

@@ -98,7 +98,8 @@ final class ComputationQueue {
 
   /** Removes an amendment that the store has refused, or that has committed. */
   synchronized void removeEntry(DocumentId id) {
-    if (entriesById.remove(id) != null && findHead() instanceof Entry head) {
+    Entry head = entriesById.remove(id) == null ? null : findHead();
+    if (head != null) {
       head.wakeUp.complete(true);
     }
   }

@@ -17,6 +17,7 @@ import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.store.postgresql.DerivedValues;
 import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.MovedTimes;
 import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
@@ -184,7 +185,9 @@ final class PostgresTransaction implements OwnerWriter.Transaction {
                     () -> {
                       throw createRefusal(message);
                     });
-    runner.runStatements(listWrites(remaining.rows()), true);
+    List<Sql> writes = new ArrayList<>(listWrites(remaining.rows()));
+    writes.addAll(listWrites(MovedTimes.listUpdates(session, binding.tables(), changes)));
+    runner.runStatements(writes, true);
   }
 
   /** A rollback does not undo this, so a preview omits it. */
