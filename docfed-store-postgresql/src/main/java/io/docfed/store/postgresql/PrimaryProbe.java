@@ -26,6 +26,8 @@ public final class PrimaryProbe {
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
+   * The answers of one round.
+   *
    * @param hostsByServerId a host of each primary that has answered
    * @param problem why a running server's role is unknown, or why no primary has answered
    */
