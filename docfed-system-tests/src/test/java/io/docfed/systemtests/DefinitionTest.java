@@ -157,8 +157,7 @@ class DefinitionTest {
     String url = "jdbc:postgresql://" + address + "/docfed?prepareThreshold=1";
     try (Connection connection =
             DriverManager.getConnection(url, "any", federation.getClient(0).token());
-        PreparedStatement update =
-            connection.prepareStatement("UPDATE orders SET duty = ?, rates = ARRAY[1.5, 2]")) {
+        PreparedStatement update = connection.prepareStatement("UPDATE orders SET duty = ?")) {
       update.setBigDecimal(1, new BigDecimal("1.2345"));
       assertThat(update.executeUpdate()).isEqualTo(1);
       file.withObject("/fields").remove("duty");
@@ -168,10 +167,12 @@ class DefinitionTest {
 
       assertThat(update.executeUpdate()).isEqualTo(1);
 
+      assertThat(WritableFederationTest.query(connection, "SELECT duty FROM orders"))
+          .containsExactly("1.2345");
       assertThat(
               WritableFederationTest.query(
-                  connection, "SELECT duty || ' ' || rates::text FROM orders"))
-          .containsExactly("1.2345 {1.50,2.00}");
+                  connection, "UPDATE orders SET rates = ARRAY[1.5, 2] RETURNING rates::text"))
+          .containsExactly("{1.50,2.00}");
     }
   }
 

@@ -117,7 +117,7 @@ class AlertLimitsTest {
   void slowSearchStopsNoOtherAlertAndDisclosesNoHiddenDocument() throws Exception {
     try (LocalFederation federation =
         LocalFederation.start(
-            (ObjectNode) new YAMLMapper().readTree(FeedHistoryTest.FEDERATION), List.of(), 2)) {
+            (ObjectNode) new YAMLMapper().readTree(FeedHistoryTest.FEDERATION), List.of(), 3)) {
       ApiClient client = federation.getClient(0);
       ApiClient slow = client.createAnalyst("slow", "true");
       ApiClient restricted = client.createAnalyst("restricted", "region = 'S' OR total = 2");
