@@ -325,8 +325,8 @@ public final class CommitMatcher implements SearchMatcher {
   /** A hidden version is not evaluated, so that neither its errors nor its cost disclose it. */
   private @Nullable Alert evaluateSearch(
       SearchIndex.Entry entry, Change change, DocumentState before, DocumentState after) {
-    DocumentData earlier = before.findVisible(entry.access);
-    DocumentData later = after.findVisible(entry.access);
+    DocumentData earlier = DocumentState.findVisible(before, entry.access);
+    DocumentData later = DocumentState.findVisible(after, entry.access);
     if (earlier == null && later == null) {
       return null;
     }

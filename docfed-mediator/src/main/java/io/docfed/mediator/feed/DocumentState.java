@@ -11,8 +11,8 @@ public sealed interface DocumentState
   DocumentState ABSENT = new Absent();
 
   /** Returns the document if it existed and certainly passes the row filter, and otherwise null. */
-  default @Nullable PastDocument findVisible(DocumentAccess access) {
-    return this instanceof PastDocument document && access.permits(document) ? document : null;
+  static @Nullable PastDocument findVisible(DocumentState state, DocumentAccess access) {
+    return state instanceof PastDocument document && access.permits(document) ? document : null;
   }
 
   /** The document certainly did not exist. */

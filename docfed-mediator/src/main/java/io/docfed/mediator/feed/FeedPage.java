@@ -140,8 +140,8 @@ final class FeedPage {
       Commit.@Nullable Amendment amendment,
       DocumentState before,
       DocumentState after) {
-    boolean wasVisible = before.findVisible(access) != null;
-    boolean isVisible = after.findVisible(access) != null;
+    boolean wasVisible = DocumentState.findVisible(before, access) != null;
+    boolean isVisible = DocumentState.findVisible(after, access) != null;
     boolean isRemoved = after instanceof DocumentState.Absent;
     if (!(isRemoved && before instanceof DocumentState.Absent)) {
       lastVersionsById.merge(
@@ -182,7 +182,7 @@ final class FeedPage {
           List.copyOf(ids),
           headNumber,
           (id, state) -> {
-            if (state.findVisible(access) == null) {
+            if (DocumentState.findVisible(state, access) == null) {
               hiddenIds.add(id);
             }
             if (state instanceof DocumentState.Unknown) {

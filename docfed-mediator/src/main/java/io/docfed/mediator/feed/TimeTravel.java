@@ -84,7 +84,7 @@ public final class TimeTravel {
           "document %s cannot be read as of snapshot %d: %s"
               .formatted(id, snapshot, cause.getMessage()));
     }
-    PastDocument document = state.findVisible(access);
+    PastDocument document = DocumentState.findVisible(state, access);
     if (document != null) {
       return document;
     }
