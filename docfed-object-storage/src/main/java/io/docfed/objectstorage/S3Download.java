@@ -1,11 +1,17 @@
 package io.docfed.objectstorage;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Reads one version of an object in parallel ranges. The client repeats a range that fails, so a
@@ -23,9 +29,50 @@ final class S3Download extends InputStream {
   private final String entityTag;
   private final Queue<Future<byte[]>> ranges = new ArrayDeque<>();
   private long requestedByteCount;
-  private ByteBuffer current = ByteBuffer.allocate(0);
+  private ByteBuffer current;
 
-  S3Download(S3Object object, long byteCount, String entityTag) {
+  /** Reads the first range, whose response fixes the version, so a small object needs no other. */
+  static InputStream open(S3Object object, String location) throws IOException {
+    ResponseBytes<GetObjectResponse> first;
+    try {
+      first =
+          object
+              .client()
+              .getObjectAsBytes(
+                  request ->
+                      request
+                          .bucket(object.bucket())
+                          .key(object.key())
+                          .range("bytes=0-" + (FIRST_RANGE_BYTES - 1)));
+    } catch (SdkException e) {
+      int status = e instanceof S3Exception refusal ? refusal.statusCode() : 0;
+      if (status == 404) {
+        throw new NoSuchFileException(location);
+      }
+      // An empty object has no first byte.
+      if (status == 416) {
+        return InputStream.nullInputStream();
+      }
+      throw object.createError(e);
+    }
+    byte[] content = first.asByteArrayUnsafe();
+    String range = first.response().contentRange();
+    // A server may answer a range that covers the whole object without that header.
+    Long byteCount =
+        range == null
+            ? Long.valueOf(content.length)
+            : Longs.tryParse(range.substring(range.indexOf('/') + 1));
+    if (byteCount == null) {
+      throw new IOException(
+          "the response for %s has the Content-Range %s, expected a size"
+              .formatted(location, range));
+    }
+    return new S3Download(object, byteCount, first.response().eTag(), content);
+  }
+
+  private S3Download(S3Object object, long byteCount, String entityTag, byte[] firstRange) {
+    current = ByteBuffer.wrap(firstRange);
+    requestedByteCount = firstRange.length;
     this.object = object;
     this.byteCount = byteCount;
     this.entityTag = entityTag;
@@ -51,10 +98,10 @@ final class S3Download extends InputStream {
     if (current.hasRemaining()) {
       return true;
     }
-    int maxRangeCount = requestedByteCount == 0 ? 1 : MAX_CONCURRENT_RANGE_COUNT;
-    while (ranges.size() < maxRangeCount && requestedByteCount < byteCount) {
+
+    while (ranges.size() < MAX_CONCURRENT_RANGE_COUNT && requestedByteCount < byteCount) {
       long start = requestedByteCount;
-      long end = Math.min(byteCount, start + (start == 0 ? FIRST_RANGE_BYTES : RANGE_BYTES));
+      long end = Math.min(byteCount, start + RANGE_BYTES);
       ranges.add(object.startRequest(() -> fetchRange(start, end)));
       requestedByteCount = end;
     }

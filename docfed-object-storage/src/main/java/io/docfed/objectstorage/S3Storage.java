@@ -4,7 +4,6 @@ import com.google.common.base.CharMatcher;
 import io.docfed.storage.ObjectStorage;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -24,6 +23,9 @@ final class S3Storage implements ObjectStorage {
 
   /** Bounds the memory of the parts that all uploads have in flight. */
   private static final int MAX_CONCURRENT_UPLOAD_COUNT = 8;
+
+  /** A bucket with Object Lock refuses a write without a checksum. */
+  private static final String EMPTY_MD5 = "1B2M2Y8AsgTpgAmY7PhCfg==";
 
   private final S3Client client;
   private final Semaphore uploadPermits;
@@ -92,7 +94,12 @@ final class S3Storage implements ObjectStorage {
             () -> {
               try {
                 client.putObject(
-                    request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+                    request ->
+                        request
+                            .bucket(bucket)
+                            .key(prefix + name)
+                            .ifNoneMatch("*")
+                            .contentMD5(EMPTY_MD5),
                     RequestBody.empty());
                 return true;
               } catch (S3Exception e) {
@@ -107,11 +114,7 @@ final class S3Storage implements ObjectStorage {
 
   @Override
   public InputStream openObject(String name) throws IOException {
-    HeadObjectResponse head = findObject(name);
-    if (head == null) {
-      throw new NoSuchFileException(formatLocation(name));
-    }
-    return new S3Download(resolveObject(name), head.contentLength(), head.eTag());
+    return S3Download.open(resolveObject(name), formatLocation(name));
   }
 
   @Override

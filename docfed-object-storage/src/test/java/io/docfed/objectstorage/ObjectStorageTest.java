@@ -147,6 +147,16 @@ class ObjectStorageTest {
     }
   }
 
+  @Test
+  void smallObjectIsReadAlthoughItIsReplaced() throws IOException {
+    StoredObject object = new StoredObject(createStorage("s3"), "object");
+    object.writeString("first");
+    try (InputStream input = object.openInput()) {
+      object.writeString("second");
+      assertThat(input).hasContent("first");
+    }
+  }
+
   private static void restartServer() throws IOException {
     server.close();
     try {
