@@ -3,6 +3,7 @@ package io.docfed.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.io.MoreFiles;
 import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.ApiClient;
@@ -60,7 +61,13 @@ class RebaselineCommandTest {
       client.sendQuery(CARRIERS).requireError(503, "SOURCE_UNREACHABLE");
 
       Path requests = cluster.resolvePath("requests");
-      runRebaseline(cluster, SOURCE, "--export", requests.toString()).requireSuccess();
+      Commands.Result missingItems =
+          runRebaseline(cluster, SOURCE, "--export", requests.toString());
+      assertThat(missingItems.exitCode()).isEqualTo(1);
+      assertThat(missingItems.standardOutput())
+          .contains("line_items has 0 rows, expected")
+          .doesNotContain("the header has 1 rows");
+      runRebaseline(cluster, SOURCE, "--export", requests.toString(), "--discard").requireSuccess();
       assertThat(queryCarriers(client)).containsExactly("own");
       assertThat(runRebaseline(cluster, SOURCE, "--export", requests.toString()).standardError())
           .contains("not an empty directory");
@@ -76,6 +83,64 @@ class RebaselineCommandTest {
       assertThat(queryCarriers(client)).containsExactly(generatedCarrier, "amended");
       assertThat(runRebaseline(cluster, SOURCE).requireSuccess()).contains("lacks 0");
       assertThat(queryCarriers(client)).containsExactly(generatedCarrier, "amended");
+    }
+  }
+
+  @Test
+  void asksBeforeItAcceptsADatabaseThatLacksAdoptedRows() throws Exception {
+    try (PostgresServer fixture = PostgresServer.start()) {
+      LocalPostgres server = fixture.getServer();
+      server.execute("postgres", "CREATE DATABASE " + SOURCE);
+      server.execute(
+          SOURCE,
+          """
+          CREATE TABLE orders (id bigint PRIMARY KEY, total integer NOT NULL);
+          CREATE TABLE lines (id bigint, n integer, PRIMARY KEY (id, n));
+          INSERT INTO orders SELECT i, 0 FROM generate_series(1, 100) i;
+          INSERT INTO lines SELECT i, n FROM generate_series(1, 10) i, generate_series(1, 3) n""");
+      ObjectNode federation =
+          (ObjectNode)
+              new YAMLMapper()
+                  .readTree(
+                      """
+                      document: orders
+                      identity: {id: BIGINT}
+                      fields: {total: INTEGER}
+                      collections: {lines: {n: INTEGER}}
+                      sources: {shop: {view: "SELECT id, total, lines FROM orders", store: {type: postgresql}}}
+                      """);
+      federation
+          .withObject("/sources/shop/store")
+          .set("options", Json.MAPPER.valueToTree(server.getStoreOptions(SOURCE)));
+      try (ProcessCluster cluster = new ProcessCluster(federation)) {
+        cluster.runUp("--no-warm-up").requireSuccess();
+        ApiClient client = cluster.createClient(0);
+        client.sendAmendment("orders", 1, Json.parse("{\"drop\": true}")).requireSuccess();
+        client
+            .sendAmendment("orders", 2, Json.parse("{\"insert\": {\"lines\": [{\"n\": 4}]}}"))
+            .requireSuccess();
+        assertThat(client.sendQuery("SELECT id FROM orders").getColumn("id")).hasSize(99);
+        assertThat(runRebaseline(cluster, SOURCE, "--dry-run").requireSuccess())
+            .doesNotContain("expected");
+
+        cluster.runCommand("cluster", "stop", SOURCE).requireSuccess();
+        server.execute(
+            SOURCE,
+            """
+            DROP SCHEMA docfed CASCADE; DELETE FROM orders WHERE id > 10; DELETE FROM lines WHERE id = 3 AND n = 1;
+            INSERT INTO orders SELECT i, 0 FROM generate_series(101, 300) i""");
+        assertThat(cluster.runFailingCommand("source", "rebaseline", SOURCE))
+            .contains(
+                "the header has 9 rows, expected 99",
+                "lines has 27 rows, expected 28",
+                "--discard");
+
+        runRebaseline(cluster, SOURCE, "--discard").requireSuccess();
+        runRebaseline(cluster, SOURCE).requireSuccess();
+        server.execute(SOURCE, "DROP SCHEMA docfed CASCADE; DELETE FROM orders WHERE id = 200");
+        assertThat(cluster.runFailingCommand("source", "rebaseline", SOURCE))
+            .contains("the header has 208 rows, expected 209");
+      }
     }
   }
 

@@ -64,7 +64,9 @@ public final class RebaselineCommand implements Callable<Integer> {
           "Write what the database lacks into this new directory, as requests for `docfed amend`.")
   private @Nullable Path exportDirectory;
 
-  @Option(names = "--discard", description = "Continue without what the database lacks.")
+  @Option(
+      names = "--discard",
+      description = "Continue without what the database lacks, apart from what --export keeps.")
   private boolean discardsMissingCommits;
 
   @Option(
@@ -79,9 +81,6 @@ public final class RebaselineCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (exportDirectory != null && discardsMissingCommits) {
-      throw new CommandException("give either --export or --discard");
-    }
     if (exportDirectory != null
         && Files.exists(exportDirectory)
         && !(Files.isDirectory(exportDirectory)
@@ -256,7 +255,16 @@ public final class RebaselineCommand implements Callable<Integer> {
     if (report.lostCommit() != 0 && !keepsNewerDatabase) {
       return "the database is newer than the commit log. Other sources that were restored from the backup lack their parts of its later amendments. Restore an older dump of it, or pass --keep-newer";
     }
-    return report.missingCommits().isEmpty() || exportDirectory != null || discardsMissingCommits
+    if (discardsMissingCommits) {
+      return null;
+    }
+    if (!report.missingRowLines().isEmpty()) {
+      return "the database may lack rows that the commit log does not hold, so no request can restore them. Provide a complete database, or pass --discard to continue without them"
+          + (report.missingCommits().isEmpty()
+              ? ""
+              : ", and --export DIR to keep the acknowledged commits as requests");
+    }
+    return report.missingCommits().isEmpty() || exportDirectory != null
         ? null
         : "the database lacks acknowledged commits. Pass --export DIR to keep them as requests that you can send again, or --discard to continue without them";
   }
@@ -285,6 +293,7 @@ public final class RebaselineCommand implements Callable<Integer> {
       // Ids, keys and user names are users' text.
       System.out.println("  " + line.replaceAll("\\p{Cc}", " "));
     }
+    report.missingRowLines().forEach(line -> System.out.println("  " + line));
     for (long number : report.uncomparedImports()) {
       System.out.printf(
           "  commit %d is an import whose documents the log does not hold, and was not compared%n",

@@ -18,6 +18,7 @@ import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.version.JournalUpdate;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,11 @@ public final class Adoption {
         && !ownChecksum.equals(entry.checksum())
         && !matchesInEarlierViews(entry)) {
       if (entry.checksum() == null || mayReplaceEntry()) {
+        if (!ownChecksum.equals(EMPTY_CHECKSUM)) {
+          storage
+              .call(data -> RowCounts.countRows(data.store, shard.source(), lifetime))
+              .writeTo(log, RowCounts.formatInitialName(shard, ownChecksum), lifetime);
+        }
         entry = replaceEntry(shard, log, entry, ownChecksum, lifetime);
       }
       if (!ownChecksum.equals(entry.checksum())) {
@@ -142,6 +148,13 @@ public final class Adoption {
   public static boolean beganEmpty(Shard shard, CommitLog log, Deadline deadline) {
     String checksum = readLatestEntry(shard, log, deadline).checksum();
     return checksum == null || checksum.equals(EMPTY_CHECKSUM);
+  }
+
+  /** Returns whether the metadata records that the shard has adopted no rows at its first start. */
+  public static boolean recordsEmptyStart(Shard shard, Map<String, byte[]> metadata) {
+    return Arrays.equals(
+        metadata.get(InitialRows.formatKey(shard, InitialRows.getGeneration(shard, metadata))),
+        EMPTY_CHECKSUM.getBytes(UTF_8));
   }
 
   public String describeMissingValues(long commitNumber) {

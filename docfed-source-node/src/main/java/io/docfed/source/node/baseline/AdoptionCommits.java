@@ -165,8 +165,11 @@ public final class AdoptionCommits {
       state.awaitCommit(log.readSnapshot(deadline).getLastCommit(shard), deadline);
       String importId = formatImportId(shard, name);
       SourceViews views = SourceViews.of(shard.source());
-      if (storage.call(data -> scanStore(data, importId, fields, views, widening, deadline)) == 0
-          && poll.findRefusal(importId) != null) {
+      if (storage.call(data -> scanStore(data, importId, fields, views, widening, deadline)) != 0) {
+        storage
+            .call(data -> RowCounts.countRows(data.store, shard.source(), deadline))
+            .writeTo(log, importId, deadline);
+      } else if (poll.findRefusal(importId) != null) {
         return false;
       }
       commitChecksum(name, fields, views, widening, deadline);
@@ -249,11 +252,18 @@ public final class AdoptionCommits {
 
   /** Returns whether the commit's checksum still applies, and covers any value but NULL. */
   public boolean recordsValues(Commit.Baseline commit, Deadline deadline) {
+    return coversValues(commit) && !isWithdrawn(commit, deadline);
+  }
+
+  /**
+   * Returns whether the checksum of an {@linkplain #isAdoption adoption} covers any value but NULL.
+   */
+  public static boolean coversValues(Commit.Baseline commit) {
     ByteReader manifest = new ByteReader(commit.manifest());
     for (int indexCount = 2 * manifest.readVarInt(); indexCount > 0; indexCount--) {
       var _ = manifest.readVarInt();
     }
-    return manifest.readSignedVarLong() != 0 && !isWithdrawn(commit, deadline);
+    return manifest.readSignedVarLong() != 0;
   }
 
   /** Returns the fields that the commit has recorded as NULL in every row. */

@@ -63,6 +63,7 @@ final class LogComparison {
 
   private final SortedMap<Long, RebaselineReport.MissingCommit> missingByNumber = new TreeMap<>();
   private final List<Long> fingerprints = new ArrayList<>();
+  private final RowCountComparison rowCounts;
   private long lastCommit;
 
   /** The commits up to lostCommit, see {@link RebaselineReport}, count as applied. */
@@ -79,6 +80,7 @@ final class LogComparison {
     this.store = store;
     this.lostCommit = lostCommit;
     this.requestSink = requestSink;
+    rowCounts = new RowCountComparison(federation.getSchema(), shard, log.readMetadata(deadline));
   }
 
   RebaselineReport createReport() throws IOException {
@@ -104,10 +106,15 @@ final class LogComparison {
         lostCommit,
         List.copyOf(missingByNumber.values()),
         fingerprints,
-        uncomparedImports);
+        uncomparedImports,
+        // The log lacks the deletes that a newer database has applied.
+        lostCommit == 0 ? rowCounts.describeMissingRows(store, deadline) : List.of());
   }
 
   private void addCommit(Commit commit, ChangeSpool spool) {
+    if (commit instanceof Commit.Baseline baseline) {
+      rowCounts.addBaseline(baseline);
+    }
     RebaselineManifest manifest = RebaselineManifest.find(commit);
     if (manifest != null) {
       decidedFingerprints.addAll(manifest.decidedFingerprints());
@@ -126,6 +133,7 @@ final class LogComparison {
       uncomparedImports.add(imported.getNumber());
       if (manifest.length > 0 && !imported.idBounds().isAll()) {
         generatedImports.add(imported);
+        rowCounts.addGeneratedImport(imported);
       }
       return;
     }
@@ -167,7 +175,7 @@ final class LogComparison {
       throws IOException {
     Map<DocumentId, LoggedDocument> documentsById = new LinkedHashMap<>();
     for (DocumentId id : ids) {
-      LoggedDocument document = new LoggedDocument(shard.source(), id);
+      LoggedDocument document = new LoggedDocument(shard.source(), id, rowCounts.getBaseNumber());
       for (byte[] encoded : requireNonNull(entriesById.get(id))) {
         ChangeSpool.Entry entry = ChangeSpool.Entry.decode(encoded);
         document.addChange(entry.commitNumber(), entry.change());
@@ -187,6 +195,7 @@ final class LogComparison {
     }
     for (Map.Entry<DocumentId, LoggedDocument> entry : documentsById.entrySet()) {
       DocumentId id = entry.getKey();
+      rowCounts.addDocument(id, entry.getValue(), number -> isIgnored(number, id));
       List<RowDifference> differences =
           entry.getValue().listDifferences(number -> isIgnored(number, id), decidedFingerprints);
       if (!differences.isEmpty()) {

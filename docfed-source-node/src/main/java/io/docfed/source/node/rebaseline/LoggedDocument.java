@@ -42,6 +42,10 @@ final class LoggedDocument {
     @Nullable Row image;
 
     long lastCommitNumber;
+
+    /** Its inserts less its deletes, after baseNumber. */
+    int netInsertCount;
+
     @Nullable Row stored;
 
     LoggedRow(FragmentView view) {
@@ -51,12 +55,15 @@ final class LoggedDocument {
 
   private final Source source;
   private final DocumentId id;
+  private final long baseNumber;
 
   private final Map<RowKey, LoggedRow> rowsByKey = new TreeMap<>();
   private long lastCommitNumber;
   private boolean hasStoredItems;
 
-  LoggedDocument(Source source, DocumentId id) {
+  /** baseNumber is the commit at which the shard's rows were counted. */
+  LoggedDocument(Source source, DocumentId id, long baseNumber) {
+    this.baseNumber = baseNumber;
     this.id = id;
 
     this.source = source;
@@ -83,6 +90,9 @@ final class LoggedDocument {
           logged.valuesByField.put(field, new LoggedValue(after.get(field), commitNumber));
         }
       }
+      if (commitNumber > baseNumber) {
+        logged.netInsertCount += (after == null ? 0 : 1) - (row.before() == null ? 0 : 1);
+      }
       logged.image = after;
       logged.lastCommitNumber = commitNumber;
     }
@@ -98,6 +108,20 @@ final class LoggedDocument {
     LoggedRow logged = rowsByKey.get(RowKey.of(fragment.index(), row));
     if (logged != null) {
       logged.stored = row;
+    }
+  }
+
+  /**
+   * Adds what the commits after baseNumber, and the rows that {@link #listDifferences} reports as
+   * absent or undeleted, have changed in each fragment's number of rows.
+   */
+  void addRowCountChanges(LongPredicate isIgnored, Map<Integer, Long> countsByFragment) {
+    for (LoggedRow row : rowsByKey.values()) {
+      long change = row.netInsertCount;
+      if (row.lastCommitNumber > baseNumber && !isIgnored.test(row.lastCommitNumber)) {
+        change += (row.stored == null ? 0 : 1) - (row.image == null ? 0 : 1);
+      }
+      countsByFragment.merge(row.view.fragment().index(), change, Long::sum);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.definition.ClusterFiles;
@@ -15,6 +16,7 @@ import io.docfed.model.catalog.Shard;
 import io.docfed.model.change.Snapshot;
 import io.docfed.model.id.IdRange;
 import io.docfed.model.schema.Schema;
+import io.docfed.source.node.baseline.RowCounts;
 import io.docfed.source.node.baseline.ValueChecksum;
 import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.migration.UpgradeRecord;
@@ -24,10 +26,12 @@ import io.docfed.source.node.storage.ShardStorage;
 import io.docfed.source.store.Store;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.source.store.StoreReader;
+import io.docfed.source.wire.AmendmentRecord;
 import io.docfed.source.wire.SourceViews;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -139,6 +143,15 @@ public final class Rebaseline {
    */
   public void accept(RequestSink requestSink, Consumer<RebaselineReport> decision)
       throws IOException {
+    accept(requestSink, decision, List.of());
+  }
+
+  /** See {@link AmendmentIds#commitMissingIds} for otherRecords. */
+  public void accept(
+      RequestSink requestSink,
+      Consumer<RebaselineReport> decision,
+      List<AmendmentRecord> otherRecords)
+      throws IOException {
     long lostCommit = findLostCommit();
     try (ShardStorage storage = new ShardStorage(schema, shard, directory)) {
       provider.resetSideState(
@@ -157,7 +170,7 @@ public final class Rebaseline {
       decision.accept(report);
       if (lostCommit != 0) {
         log.skipCommitNumbers(lostCommit, deadline);
-        AmendmentIds.commitMissingIds(store, log, deadline);
+        AmendmentIds.commitMissingIds(store, otherRecords, log, deadline);
       }
       mapping.activate(deadline);
       storage.recordMapping();
@@ -174,6 +187,8 @@ public final class Rebaseline {
             SourceViews.of(shard.source()).encode(),
             report.fingerprints());
 
+    String baselineId = RebaselineManifest.createBaselineId(shard);
+    RowCounts.countRows(store, shard.source(), deadline).writeTo(log, baselineId, deadline);
     Snapshot snapshot = log.readSnapshot(deadline);
     if (snapshot.getLastCommit(shard) != report.lastCommit()) {
       throw new DocfedException(
@@ -183,7 +198,7 @@ public final class Rebaseline {
     }
     var _ =
         log.commitBaseline(
-            RebaselineManifest.createBaselineId(shard),
+            baselineId,
             snapshot.number(),
             shard.getName(),
             manifest.encode(),

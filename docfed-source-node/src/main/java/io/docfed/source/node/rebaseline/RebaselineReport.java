@@ -12,13 +12,15 @@ import java.util.List;
  * @param missingCommits the acknowledged commits of which the database lacks an effect, in order
  * @param fingerprints those of the differences, up to a limit
  * @param uncomparedImports the numbers of the imports whose documents the log does not hold
+ * @param missingRowLines describe the further rows that it lacks, which no request can restore
  */
 public record RebaselineReport(
     long lastCommit,
     long lostCommit,
     List<MissingCommit> missingCommits,
     List<Long> fingerprints,
-    List<Long> uncomparedImports) {
+    List<Long> uncomparedImports,
+    List<String> missingRowLines) {
   /**
    * What the database lacks of one commit.
    *

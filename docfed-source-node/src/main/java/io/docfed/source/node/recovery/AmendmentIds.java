@@ -1,5 +1,8 @@
 package io.docfed.source.node.recovery;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
@@ -46,20 +49,24 @@ public final class AmendmentIds {
   /** The documents of one batch commit concurrently. */
   private static final int BATCH_SIZE = 256;
 
-  /** A record's sourceNames are the names of the commit's other shards. */
-  private record Entry(LogPosition position, AmendmentRecord amendment) {
+  /** Has one record for each document, whose sourceNames are those of the commit's other shards. */
+  private record Entry(LogPosition position, List<AmendmentRecord> records) {
     static Entry decode(byte[] encoded) {
       ByteReader input = new ByteReader(encoded);
       LogPosition position = LogPosition.read(input);
+      List<DocumentId> ids = new ArrayList<>(List.of(DocumentId.read(input)));
+      AmendmentInfo info = AmendmentInfo.read(input);
+      Set<String> shardNames =
+          input.getRemaining() == 0
+              ? Set.of()
+              : Set.copyOf(Codecs.readList(input, ByteReader::readString));
+      // Format 3 has only a transaction's first document, and does not read the others.
+      while (input.getRemaining() > 0) {
+        ids.add(DocumentId.read(input));
+      }
       return new Entry(
           position,
-          new AmendmentRecord(
-              position.number(),
-              DocumentId.read(input),
-              AmendmentInfo.read(input),
-              input.getRemaining() == 0
-                  ? Set.of()
-                  : Set.copyOf(Codecs.readList(input, ByteReader::readString))));
+          Lists.transform(ids, id -> new AmendmentRecord(position.number(), id, info, shardNames)));
     }
   }
 
@@ -76,6 +83,7 @@ public final class AmendmentIds {
       new AmendmentInfo(info.amendmentId(), info.bodyHash(), info.kind(), info.user(), null)
           .write(output);
       Codecs.writeList(output, commit.otherShardNames(), (name, _) -> output.writeString(name));
+      commit.amendments().stream().skip(1).forEach(further -> further.documentId().write(output));
       String digits = Long.toString(commit.getNumber());
       puts.put(PREFIX + "0".repeat(16 - digits.length()) + digits, output.toByteArray());
     }
@@ -88,13 +96,26 @@ public final class AmendmentIds {
     return number.get();
   }
 
-  /** Commits each of the store's ids that the log lacks. Can be repeated. */
-  public static void commitMissingIds(Store store, CommitLog log, Deadline deadline) {
+  /**
+   * Commits each of the store's ids that the log lacks. Can be repeated.
+   *
+   * @param otherRecords other databases' records of the transactions that have changed several
+   */
+  public static void commitMissingIds(
+      Store store, List<AmendmentRecord> otherRecords, CommitLog log, Deadline deadline) {
+    ListMultimap<String, AmendmentRecord> otherRecordsById =
+        Multimaps.index(otherRecords, AmendmentIds::getAmendmentId);
     List<Entry> batch = new ArrayList<>();
     store.scanJournal(
         PREFIX,
         (_, value) -> {
-          batch.add(Entry.decode(value));
+          Entry entry = Entry.decode(value);
+          List<AmendmentRecord> others =
+              otherRecordsById.get(getAmendmentId(entry.records().getFirst()));
+          batch.add(
+              new Entry(
+                  entry.position(),
+                  ImmutableList.copyOf(Iterables.concat(entry.records(), others))));
           if (batch.size() == BATCH_SIZE) {
             commitBatch(batch, log, deadline);
             batch.clear();
@@ -103,34 +124,61 @@ public final class AmendmentIds {
     commitBatch(batch, log, deadline);
   }
 
+  private static String getAmendmentId(AmendmentRecord record) {
+    return record.info().amendmentId();
+  }
+
   private static void commitBatch(List<Entry> batch, CommitLog log, Deadline deadline) {
     if (!batch.isEmpty() && !log.containsPosition(batch.getLast().position(), deadline)) {
-      commitIds(Lists.transform(batch, Entry::amendment), log, deadline);
+      commitIds(batch.stream().flatMap(entry -> entry.records().stream()).toList(), log, deadline);
     }
   }
 
   /** Passes on the store's records, whose sourceNames are those of the other shards. */
   static void scanRecords(Store store, Consumer<AmendmentRecord> consumer) {
-    store.scanJournal(PREFIX, (_, value) -> consumer.accept(Entry.decode(value).amendment()));
+    store.scanJournal(PREFIX, (_, value) -> Entry.decode(value).records().forEach(consumer));
   }
 
-  /** Commits each id, unless the log has it. */
+  /** Commits each id, unless the log has it, as one commit of the documents of all its records. */
   public static void commitIds(List<AmendmentRecord> records, CommitLog log, Deadline deadline) {
-    for (List<AmendmentRecord> batch : Lists.partition(records, BATCH_SIZE)) {
-      try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-        List<Future<?>> results = new ArrayList<>();
-        for (Collection<AmendmentRecord> entries :
-            Multimaps.index(batch, AmendmentRecord::documentId).asMap().values()) {
-          results.add(
-              executor.submit(() -> entries.forEach(entry -> commitId(entry, log, deadline))));
-        }
-        results.forEach(Futures::getUnchecked);
+    List<AmendmentRecord> batch = new ArrayList<>();
+    for (List<AmendmentRecord> transaction :
+        Multimaps.asMap(Multimaps.index(records, AmendmentIds::getAmendmentId)).values()) {
+      List<DocumentId> ids =
+          transaction.stream().map(AmendmentRecord::documentId).distinct().sorted().toList();
+      // A commit of several documents keeps its order with the commits of each.
+      if (ids.size() > 1 || batch.size() == BATCH_SIZE) {
+        commitConcurrently(batch, log, deadline);
+        batch.clear();
       }
+      if (ids.size() > 1) {
+        commitId(transaction.getFirst(), ids, log, deadline);
+      } else {
+        batch.add(transaction.getFirst());
+      }
+    }
+    commitConcurrently(batch, log, deadline);
+  }
+
+  private static void commitConcurrently(
+      List<AmendmentRecord> batch, CommitLog log, Deadline deadline) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<?>> results = new ArrayList<>();
+      for (Collection<AmendmentRecord> entries :
+          Multimaps.index(batch, AmendmentRecord::documentId).asMap().values()) {
+        results.add(
+            executor.submit(
+                () ->
+                    entries.forEach(
+                        entry -> commitId(entry, List.of(entry.documentId()), log, deadline))));
+      }
+      results.forEach(Futures::getUnchecked);
     }
   }
 
   /** The commit is an update, because a create or a drop without rows would mislead its readers. */
-  private static void commitId(AmendmentRecord entry, CommitLog log, Deadline deadline) {
+  private static void commitId(
+      AmendmentRecord entry, List<DocumentId> ids, CommitLog log, Deadline deadline) {
     AmendmentInfo lost = entry.info();
     if (log.findAmendment(lost.amendmentId(), deadline) != null) {
       return;
@@ -143,7 +191,8 @@ public final class AmendmentIds {
             lost.user(),
             "recovered from a database: the %s at about commit %d, whose changes and reason were lost with the commit log"
                 .formatted(lost.kind().name().toLowerCase(Locale.ROOT), entry.number()));
-    List<DocumentWrite> writes = List.of(new DocumentWrite(entry.documentId(), info, List.of()));
+    List<DocumentWrite> writes =
+        ids.stream().map(id -> new DocumentWrite(id, info, List.of())).toList();
     Decision decision;
     do {
       LogHead head = log.readHead(deadline);

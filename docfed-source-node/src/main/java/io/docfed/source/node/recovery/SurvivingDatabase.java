@@ -84,6 +84,11 @@ public final class SurvivingDatabase implements AutoCloseable {
                                 Sets.union(stored.sourceNames(), Set.of(shard.getName())))))));
   }
 
+  /** Like {@link #scanAmendments}, but a record's sourceNames are its commit's other shards. */
+  void scanStoredRecords(Consumer<AmendmentRecord> consumer) {
+    storage.run(data -> AmendmentIds.scanRecords(data.store, consumer));
+  }
+
   /** Returns the number above which the database has the id of every amendment that it holds. */
   public long readAmendmentIdStart() {
     return storage.call(data -> AmendmentIds.readStartNumber(data.store));
