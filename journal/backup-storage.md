@@ -21,7 +21,7 @@ Backups went only to a directory, in plaintext. Increments refused live sources.
 | A segment's name | The head that is read before the copy, so the file streams | Its last commit, as before: that is known only at the end, and encryption needs the name first |
 | Encryption | Tink's streaming AES-GCM, with the backup's random id and the name as associated data | Tink's keysets, which need Protobuf 4 beside JRaft's 3. The name alone would let two backups exchange files |
 
-A key for a backup that is not encrypted is refused, because otherwise a plaintext forgery could replace an encrypted backup. A rollback of the whole storage cannot be detected.
+A key for a backup that is not encrypted is refused, because otherwise a plaintext forgery could replace an encrypted backup. A rollback of the whole storage is [detected only by state outside it](bugs/backup-storage-rollback.md).
 
 ## Live sources
 
@@ -31,19 +31,25 @@ An increment also carries a mirror's condition, and the ids of committed attempt
 
 Increments do not let the log expire anything: `restore NODE` replays from the running log, which must therefore continue from the full backup. The newest backup's increments thus never lack a commit. An older backup's can, and the member checks the expiry again after each commit that it sends.
 
-## Commits that an increment cannot hold
+## Increments hold every commit
 
-A new full backup follows such a commit, and commits are unprotected until it is complete. At first every version of the definition was one, so a large cluster, whose controller acts daily and whose backup takes hours, was often unprotected.
+At first every version of the definition ended a backup's increments, and commits were unprotected until the next full backup was complete. That can take hours, and never ends while a shard is down. A second design let through the versions that only move, split or add. It left renames, drops, added sources, rebaselines, first loads and imports into replicated shards.
 
-A store that is filled from the backup is like that of a node that was down since then, and such a node already replays its commits under the newest version. So an increment can hold a version if the backup's files still fill its shards, and a restore knows its nodes:
+Now no commit ends them. What a commit prevents is decided at the restore, for each shard. A store that is filled from the backup is like that of a node that was down since then, and such a node already replays its commits under the newest version.
 
-| Version | Held | Why |
-|---|---|---|
-| A move, a split or a rollover | yes | An ancestor's file fills a child, and an added range starts empty |
-| An edit that adds or widens, in embedded or read-only sources and in views | yes | The stores open under it |
-| An edit of a managed or live database | no | It may show values that no commit has |
-| Nodes or shards of the cluster file | no | No backup has that file |
-| A rename or a drop | no | `restore` requires a federation file that extends the backup's |
+| Commit | At the restore |
+|---|---|
+| A move, a split or a rollover | An ancestor's file fills a child, and an added range starts empty |
+| An edit, also a rename or a drop | Embedded stores are filled under the backup's schema, and open under the later one |
+| An added embedded source, or an empty database | Its nodes start empty |
+| Nodes or shards of the cluster file | No backup has that file, so the restore checks that the machine's file has a node of each shard |
+| A live source's first load or reset | The increment has capture's checkpoint, so capture notices the missing rows and loads the mirror again |
+| An import into replicated shards | It went through the log, because the command had announced itself there |
+| A managed database's own rows | That one node is refused. docfed never had a copy of those rows, and every acknowledged commit is saved |
+
+For imports, exporting the shard again was rejected: the gap would last as long as the export, after each import. The cost of the log is that it keeps them for ever. An import that began before the announcement is still refused at the restore.
+
+Not built: a backup of the one shard after a rebaseline. It would end that gap sooner than a full backup, and while another shard is down.
 
 The controller's state is metadata, which no commit has. The command saves it beside each version, with `placement.json`, and again when it changes. It may be later than the restored version, so a restore keeps only its hosts, settings and counters. Restoring the full backup's state instead would reuse the names of existing nodes.
 
@@ -54,8 +60,6 @@ Both start again under the new version. Making the split wait was rejected for b
 ## Imports during a backup
 
 A backup was refused if any import committed before the log's copy had ended, so one import a second failed 4 of 4 backups. Only an import that the log does not hold matters, and only between the shards' snapshot and the log's checkpoint. The member now announces its checkpoint, and the command starts over at once in that case, before any transfer.
-
-Not built: sending imports through the log while increments are taken, as for a learner. It would save the full backup after each import into replicated shards, but the log keeps imports for ever.
 
 ## Measurements
 

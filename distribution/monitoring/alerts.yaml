@@ -91,6 +91,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "At the last day's rate, the disk of {{ $labels.node }} is full within a week."
+      - alert: DocfedBackupHasGap
+        expr: 'max(docfed_backup_gap) == 1'
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup lacks more than its last interval. `docfed cluster status` says why."
       - alert: DocfedAuditFilesNotMoved
         expr: 'docfed_audit_waiting_files > 0'
         for: 30m

@@ -12,4 +12,4 @@ In a second form, a shard was upgraded with one replica. A later replica, restor
 
 **Test.** `HeaderlessItemsTest`, and `UpgradedReplicaTest.refusesTheIncompleteCopyOfAShardThatWasUpgradedWithOneReplica`, which failed without the fix.
 
-**Not fixed.** If every database with such an item is lost before the upgrade to format 3, and its document had no header in any source at the backup, nothing records that the item existed.
+**Not fixed.** If every database with such an item is lost before the upgrade to format 3, and its document had no header in any source at the backup, nothing records that the item existed. No fix is possible: the backup is the same with and without that item, and so is the log, which never held adopted rows. `restore` now warns for every source whose backup may lack such items. That warning has no test.

@@ -39,6 +39,7 @@ import io.docfed.server.request.RequestTracker;
 import io.docfed.server.request.RevocationMonitor;
 import io.docfed.server.request.ServerMetrics;
 import io.docfed.server.runtime.AlertRunner;
+import io.docfed.server.runtime.BackupGauges;
 import io.docfed.server.runtime.MediatorRuntime;
 import io.docfed.server.runtime.RuntimeHolder;
 import io.docfed.server.runtime.Transactions;
@@ -120,6 +121,7 @@ public final class ClientServer implements AutoCloseable {
             ? null
             : new AuditMover(dataDirectory.resolve("audit"), auditStorage, nodeName);
     metrics.registerAuditGauge(auditMover);
+    BackupGauges.registerGauges(metrics, commitLog);
     if (auditMover != null) {
       auditMover.start();
     }

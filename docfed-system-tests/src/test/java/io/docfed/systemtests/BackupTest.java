@@ -14,11 +14,13 @@ import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.CustomsConfig;
 import io.docfed.systemtests.fixture.DossierBuilder;
 import io.docfed.systemtests.fixture.Json;
+import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -128,6 +130,96 @@ class BackupTest {
   }
 
   @Test
+  void seriesRestoresFromThePredecessorThatReachesFurther() throws Exception {
+    try (ProcessCluster started = new ProcessCluster(new CustomsConfig(1).toTree())) {
+      cluster = started;
+      cluster.runUp("--import", writeDossier(1)).requireSuccess();
+      client = cluster.createClient(0);
+      Path series = cluster.resolvePath("series");
+      String older = series.resolve("2027-01-01T000000.000Z").toString();
+      cluster.runCommand("backup", "--output", older).requireSuccess();
+      setDuty(1, "2.00");
+      cluster
+          .runCommand("backup", "--output", series.resolve("2027-01-02T000000.000Z").toString())
+          .requireSuccess();
+      setDuty(1, "3.00");
+      JsonNode expected = readAllDossiers();
+      cluster.runCommand("backup", "--incremental", "--output", older).requireSuccess();
+
+      restoreCluster(series.toString());
+      assertThat(readAllDossiers()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void storageThatHasLostItsLastIncrementsIsFilledAgainOrRefused() throws Exception {
+    try (ProcessCluster started = new ProcessCluster(new CustomsConfig(1).toTree())) {
+      cluster = started;
+      cluster.runUp("--import", writeDossier(1)).requireSuccess();
+      client = cluster.createClient(0);
+      Path backup = cluster.resolvePath("backup");
+      Path commits = backup.resolve("commits");
+      cluster.runCommand("backup", "--output", backup.toString()).requireSuccess();
+      Process command =
+          cluster.startCommand(
+              "backup", "--incremental", "--every", "1", "--output", backup.toString());
+      try {
+        waitUntilCovered(commits, setDuty(1, "2.00"));
+        // The command then checks the storage before it writes the next file.
+        Polling.waitUntil(
+            "the command has noticed the loss",
+            () -> {
+              Files.move(commits, cluster.resolvePath("lost-" + UUID.randomUUID()));
+              waitUntilCovered(commits, setDuty(1, "3.00"));
+              return Files.readString(cluster.resolvePath("background.log"))
+                  .contains("has lost increments");
+            });
+        waitUntilCovered(commits, setDuty(1, "4.00"));
+      } finally {
+        command.destroyForcibly().waitFor();
+      }
+      JsonNode expected = readAllDossiers();
+      restoreCluster(backup.toString());
+      assertThat(readAllDossiers()).isEqualTo(expected);
+
+      cluster.runCommand("cluster", "down").requireSuccess();
+      MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
+      MoreFiles.deleteRecursively(commits);
+      assertThat(cluster.runFailingCommand("restore", "--from", backup.toString(), "--all"))
+          .contains("so it has lost files");
+    }
+  }
+
+  private static void waitUntilCovered(Path commits, long number) {
+    Path file = commits.resolve("covered-until");
+    Polling.waitUntil(
+        "the backup reaches " + number,
+        () -> Files.exists(file) && Files.readString(file).endsWith(" " + number + "\n"));
+  }
+
+  @Test
+  void restoreOfANodeNamesAnImportThatOnlyTheLostReplicasHeld() throws Exception {
+    try (ProcessCluster started = new ProcessCluster(new CustomsConfig(1).toTree())) {
+      cluster = started;
+      cluster.runUp("--replicas", "2", "--no-warm-up").requireSuccess();
+      String backup = cluster.resolvePath("backup").toString();
+      cluster.runCommand("backup", "--output", backup).requireSuccess();
+      cluster.runCommand("import", writeDossier(1)).requireSuccess();
+      List<String> replicas =
+          cluster.fetchStatus().keySet().stream()
+              .filter(name -> name.startsWith("tariff"))
+              .toList();
+      cluster.killNodes(replicas);
+      for (String name : replicas) {
+        discardDirectory("nodes/" + name);
+      }
+
+      assertThat(cluster.runFailingCommand("restore", "--from", backup, replicas.getFirst()))
+          .contains("is an import whose documents only the replicas of tariff hold");
+    }
+  }
+
+  @Test
   void incrementalBackupRestoresToASnapshotATimeOrItsEnd() throws Exception {
     try (ProcessCluster started = new ProcessCluster(new CustomsConfig(1).toTree())) {
       cluster = started;
@@ -172,9 +264,11 @@ class BackupTest {
       assertThat(readAllDossiers()).isEqualTo(afterRestore);
 
       cluster.runCommand("cluster", "down").requireSuccess();
+      MoreFiles.deleteRecursively(cluster.getDataDirectory().resolve("nodes"));
       DirectoryStorage commits = new DirectoryStorage(Path.of(backup, "commits"));
       commits.deleteObject(new CommitSegments(commits).listFiles().getFirst().name());
       assertThat(restoreUntil(backup, "" + middle)).contains("an earlier file is missing");
+      assertThat(cluster.runUp().standardError()).contains("did not finish");
     }
   }
 

@@ -113,6 +113,37 @@ class RecoveryTest {
   }
 
   @Test
+  void listsATransactionInTheHistoryOfEachOfItsDocuments() throws Exception {
+    startCluster();
+    cluster.runCommand("backup", "--output", backup).requireSuccess();
+    cluster
+        .createClient(0)
+        .sendPost(
+            "/v1/transactions",
+            """
+            {"amendment_id": "shared", "type": "orders", "amendments": [
+              {"id": 1, "set": {"status": "HELD"}},
+              {"id": 2, "set": {"status": "HELD"}},
+              {"id": 3, "insert": {"payments": [{"n": 1, "amount": 5}]}}]}""")
+        .requireSuccess();
+    readOrders();
+    deleteNodes();
+
+    cluster.runCommand("recover", "--from", backup).requireSuccess();
+    for (int id = 1; id <= 3; id++) {
+      assertThat(
+              cluster
+                  .createClient(0)
+                  .sendGet("/v1/documents/orders/" + id + "/history")
+                  .requireSuccess()
+                  .at("/amendments/0/amendment_id")
+                  .asText())
+          .as("the last amendment of order %d", id)
+          .isEqualTo("shared");
+    }
+  }
+
+  @Test
   void keepsPostgresAndMongoDatabasesWithoutBackupOrDirectory(@TempDir Path directory)
       throws Exception {
     Assumptions.assumeTrue(MongoDatabases.isInstalled(), "mongod is not installed");

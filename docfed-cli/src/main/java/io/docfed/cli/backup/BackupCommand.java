@@ -91,7 +91,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   private void addIncrements(BackupLocation location, Duration interval)
       throws IOException, InterruptedException {
-    BackupDirectory backup = location.openBackup(RestorePoint.END);
+    BackupDirectory backup = location.openNewestBackup();
     FullBackup fullBackup =
         new FullBackup(
             dataDirectory.getPath(), mappedFieldsOnly || backup.lacksUnmappedData(), null);

@@ -2,19 +2,15 @@ package io.docfed.cli.backup;
 
 import com.google.common.primitives.Ints;
 import io.docfed.cli.io.CommandException;
-import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.PlacementFile;
 import io.docfed.commitlog.LogPosition;
 import io.docfed.commitlog.raft.CommitSegments;
-import io.docfed.definition.ClusterDefinition;
-import io.docfed.definition.plan.DefinitionPlanner;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.model.catalog.Source;
-import io.docfed.model.config.ConfigException;
-import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.source.backup.ShardBackup;
+import io.docfed.source.retention.LastBackup;
 import io.docfed.storage.DataFormat;
 import io.docfed.storage.DurableFiles;
 import io.docfed.storage.ObjectStorage;
@@ -29,6 +25,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one backup. The manifest is written last, and marks the backup as complete. */
@@ -36,6 +33,9 @@ record BackupDirectory(ObjectStorage storage) {
   static final String FEDERATION_NAME = "federation.yaml";
   static final String MANIFEST_NAME = "backup.properties";
   private static final String UNMAPPED_PREFIX = "unmapped.";
+
+  /** A commit and a time that the end of the log's file does not follow. */
+  record LogEnd(long number, Instant time) {}
 
   StoredObject getFile(String name) {
     return new StoredObject(storage, name);
@@ -76,6 +76,25 @@ record BackupDirectory(ObjectStorage storage) {
     return new CommitSegments(storage.resolveDirectory("commits"));
   }
 
+  /** The versions of the log's metadata, which has the accounts, since the backup. */
+  MapVersions getMetadataVersions() {
+    return new MapVersions(storage.resolveDirectory("metadata"));
+  }
+
+  MapVersions getSearchVersions() {
+    return new MapVersions(storage.resolveDirectory("searches"));
+  }
+
+  /** Exists once the increments hold a commit that calls for a new full backup. */
+  StoredObject getFullBackupReasonFile() {
+    return getFile("commits/needs-full-backup");
+  }
+
+  /** Exists once the increments hold {@link UnloggedRows}. */
+  StoredObject getGapReasonFile() {
+    return getFile("commits/unsaved-rows");
+  }
+
   StoredObject getFederationFile() {
     return getFile(FEDERATION_NAME);
   }
@@ -96,10 +115,10 @@ record BackupDirectory(ObjectStorage storage) {
     }
   }
 
-  /** Records the shards' position, and a commit up to which the log's file ends at the latest. */
+  /** The position is that of the shards. */
   void writeManifest(
       LogPosition position,
-      long maxLogNumber,
+      LogEnd logEnd,
       Federation federation,
       Map<Shard, String> unmappedNamesByShard)
       throws IOException {
@@ -115,7 +134,9 @@ record BackupDirectory(ObjectStorage storage) {
             + "\nchecksum="
             + position.checksum()
             + "\nlog_end="
-            + maxLogNumber
+            + logEnd.number()
+            + "\nlog_end_time="
+            + logEnd.time()
             + "\ntime="
             + Instant.now()
             + "\n");
@@ -158,9 +179,22 @@ record BackupDirectory(ObjectStorage storage) {
     throw new CommandException(this + " holds no shard of this cluster");
   }
 
-  /** Returns a commit from which on the backup can restore every later one that it holds. */
-  long readLogEnd() throws IOException {
-    return Long.parseLong(readManifest().getProperty("log_end", readSnapshot()));
+  /** Returns a point from which on the backup can restore every later one that it holds. */
+  LogEnd readLogEnd() throws IOException {
+    Properties manifest = readManifest();
+    return new LogEnd(
+        Long.parseLong(manifest.getProperty("log_end", manifest.getProperty("snapshot"))),
+        Instant.parse(manifest.getProperty("log_end_time", manifest.getProperty("time", ""))));
+  }
+
+  /** Returns the backup's record for the log's metadata. Format 1 does not list its shards. */
+  LastBackup createRecord() throws IOException {
+    return new LastBackup(
+        Long.parseLong(readSnapshot()),
+        readManifest().stringPropertyNames().stream()
+            .filter(key -> key.startsWith(UNMAPPED_PREFIX))
+            .map(key -> key.substring(UNMAPPED_PREFIX.length()))
+            .collect(Collectors.toSet()));
   }
 
   /** Returns when the backup was complete. */
@@ -168,7 +202,7 @@ record BackupDirectory(ObjectStorage storage) {
     return Instant.parse(readManifest().getProperty("time", ""));
   }
 
-  private Federation readFederation() throws IOException {
+  Federation readFederation() throws IOException {
     return FederationLoader.parse(getFederationFile().toString(), getFederationFile().readString());
   }
 
@@ -179,43 +213,6 @@ record BackupDirectory(ObjectStorage storage) {
 
   int readFormatVersion() throws IOException {
     return Integer.parseInt(readManifest().getProperty("format", ""));
-  }
-
-  /** Returns the backup's federation, after checking that the cluster's is the same or later. */
-  Federation loadFederation(ClusterConfig config) throws IOException {
-    Federation backedUp = readFederation();
-    try {
-      DefinitionPlanner.checkExtends(
-          backedUp,
-          FederationLoader.parse(config.federationText()),
-          ConfigNode.parse(ClusterDefinition.FILE_NAME, config.federationText()));
-    } catch (ConfigException e) {
-      throw new ConfigException(
-          e.getMessage()
-              + ". If this machine's file is older than the backup, replace it by "
-              + getFederationFile());
-    }
-    return backedUp;
-  }
-
-  /** Throws if a source was added, removed or edited after the backup, apart from its options. */
-  void checkSameSources(ClusterConfig config) throws IOException {
-    Federation backedUp = readFederation();
-    Federation current = FederationLoader.parse(config.federationText());
-    boolean isSame = backedUp.getSources().size() == current.getSources().size();
-    for (Source source : current.getSources()) {
-      Source earlier = backedUp.findSource(source.name());
-      isSame &=
-          earlier != null
-              && earlier
-                  .withDatabaseOptions(source.getDatabase().options())
-                  .hasSameDefinition(source);
-    }
-    if (!isSame) {
-      throw new CommandException(
-          "the federation was edited after the backup, whose commit log has the earlier definition. Recover into a new --data-dir, which takes %s, and apply the edit again before you admit users. Or omit --from, which keeps the edit and loses the users, the history and the embedded sources"
-              .formatted(getFederationFile()));
-    }
   }
 
   /** Returns the columns whose data the shard's file lacks, or null if the backup did not check. */

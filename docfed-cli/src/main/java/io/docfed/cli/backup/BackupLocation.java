@@ -3,6 +3,8 @@ package io.docfed.cli.backup;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.docfed.cli.io.CommandException;
+import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.raft.CommitSegments;
 import io.docfed.objectstorage.EncryptedStorage;
 import io.docfed.objectstorage.StorageSettings;
 import io.docfed.storage.ObjectStorage;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,14 @@ final class BackupLocation implements AutoCloseable {
     keyFile = settings.keyFile();
     EncryptedStorage.checkKeyFile(keyFile);
     root = settings.openStorage();
+  }
+
+  /** Returns a text that does not depend on the working directory. */
+  String formatRoot() {
+    String location = root.formatLocation("");
+    return StorageSettings.isUrl(location)
+        ? location
+        : Path.of(location).toAbsolutePath().normalize().toString();
   }
 
   void checkEmpty() throws IOException {
@@ -74,44 +85,83 @@ final class BackupLocation implements AutoCloseable {
     return new CommandException("--output " + storage.formatLocation("") + " is not empty");
   }
 
-  /** Like {@link #findBackup}, but throws if there is none. */
-  BackupDirectory openBackup(RestorePoint point) throws IOException {
-    BackupDirectory backup = findBackup(point);
+  /** Like {@link #findNewestBackup}, but throws if there is none. */
+  BackupDirectory openNewestBackup() throws IOException {
+    BackupDirectory backup = findNewestBackup();
     if (backup == null) {
-      throw new CommandException(
-          root.formatLocation("") + " is not a complete backup: it has no backup.properties");
+      throw createIncompleteError();
     }
     return backup;
   }
 
+  /** Returns null without a complete backup. */
+  @Nullable BackupDirectory findNewestBackup() throws IOException {
+    return findNextBackup(listNewestFirst());
+  }
+
   /**
-   * Returns the newest complete backup that is not after the point, or else the oldest. Returns
-   * null without a complete backup.
+   * Returns the backup that restores the whole cluster to the point: the newest complete one that
+   * is not after it, or else the oldest. Throws if there is none.
    */
-  @Nullable BackupDirectory findBackup(RestorePoint point) throws IOException {
-    BackupDirectory backup = null;
-    for (ObjectStorage storage :
-        Iterables.concat(
-            Lists.transform(listSeriesNames().reversed(), root::resolveDirectory), List.of(root))) {
-      BackupDirectory candidate = findCompleteBackup(storage);
-      if (candidate != null) {
-        backup = candidate;
-        if (point.isAtOrAfter(candidate)) {
-          break;
-        }
-      }
+  BackupDirectory openBackup(RestorePoint point) throws IOException {
+    Iterator<ObjectStorage> candidates = listNewestFirst();
+    BackupDirectory backup = findNextBackup(candidates);
+    if (backup == null) {
+      throw createIncompleteError();
     }
-    return backup;
+    while (!point.isAtOrAfter(backup)) {
+      BackupDirectory earlier = findNextBackup(candidates);
+      if (earlier == null) {
+        return backup;
+      }
+      backup = earlier;
+    }
+    BackupDirectory predecessor =
+        backup.getSegments().readCoverage() == null ? findNextBackup(candidates) : null;
+    return predecessor != null && reachesFurther(predecessor, backup) ? predecessor : backup;
+  }
+
+  /**
+   * Format 3 wrote a manifest before the backup's first increment. The numbers alone prove nothing,
+   * because a restore begins another history.
+   */
+  private static boolean reachesFurther(BackupDirectory predecessor, BackupDirectory backup)
+      throws IOException {
+    LogPosition position = backup.findPosition();
+    if (position == null) {
+      return false;
+    }
+    CommitSegments segments = predecessor.getSegments();
+    long lastNumber =
+        Math.max(backup.readLogEnd().number(), backup.getSegments().readEnd(position).number());
+    return segments.readEnd(position).number() > lastNumber
+        && (position.equals(predecessor.findPosition()) || segments.containsPosition(position));
+  }
+
+  private CommandException createIncompleteError() {
+    return new CommandException(
+        root.formatLocation("") + " is not a complete backup: it has no backup.properties");
+  }
+
+  private Iterator<ObjectStorage> listNewestFirst() throws IOException {
+    return Iterables.concat(
+            Lists.transform(listSeriesNames().reversed(), root::resolveDirectory), List.of(root))
+        .iterator();
   }
 
   private List<String> listSeriesNames() throws IOException {
     return root.listNames("").stream().filter(SERIES_NAME.asMatchPredicate()).toList();
   }
 
-  private @Nullable BackupDirectory findCompleteBackup(ObjectStorage storage) throws IOException {
-    return storage.containsObject(BackupDirectory.MANIFEST_NAME)
-        ? new BackupDirectory(EncryptedStorage.open(storage, keyFile))
-        : null;
+  private @Nullable BackupDirectory findNextBackup(Iterator<ObjectStorage> candidates)
+      throws IOException {
+    while (candidates.hasNext()) {
+      ObjectStorage storage = candidates.next();
+      if (storage.containsObject(BackupDirectory.MANIFEST_NAME)) {
+        return new BackupDirectory(EncryptedStorage.open(storage, keyFile));
+      }
+    }
+    return null;
   }
 
   @Override

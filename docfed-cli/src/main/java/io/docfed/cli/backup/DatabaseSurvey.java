@@ -17,6 +17,7 @@ import io.docfed.source.node.definition.StoredMapping;
 import io.docfed.source.node.recovery.AgreementCheck;
 import io.docfed.source.node.recovery.DatabaseState;
 import io.docfed.source.node.recovery.Doubt;
+import io.docfed.source.node.recovery.LaterCommits;
 import io.docfed.source.node.recovery.LiveAgreementCheck;
 import io.docfed.source.node.recovery.SurvivingDatabase;
 import io.docfed.source.node.recovery.SurvivingLog;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what each amendable shard has left after the loss of the commit log, and compares that. */
 final class DatabaseSurvey {
@@ -44,7 +46,8 @@ final class DatabaseSurvey {
    * @param rebaselinedNodes the local nodes whose databases the commit log cannot continue
    * @param otherReplicas the local nodes whose databases were not read
    * @param undecidedLines lines about the prepared transactions that remain in live databases
-   * @param liveAmendments those that a live database holds, and the log lacks
+   * @param keptAmendments of those that the log lacks, each that a live database holds, and each
+   *     transaction whose documents are in several databases
    */
   record Result(
       List<String> findings,
@@ -53,15 +56,17 @@ final class DatabaseSurvey {
       List<NodeConfig> rebaselinedNodes,
       List<NodeConfig> otherReplicas,
       List<String> undecidedLines,
-      List<AmendmentRecord> liveAmendments) {}
+      List<AmendmentRecord> keptAmendments) {}
 
   private final LocalCluster cluster;
   private final ClusterConfig config;
   private final Schema schema;
   private final SurvivingLog log;
+  private final @Nullable RestoredLog restored;
   private final boolean hasBackup;
   private final Path scratchDirectory;
   private final LiveSurvey liveSurvey;
+  private final LaterCommits laterCommits;
   private final Result result =
       new Result(
           new ArrayList<>(),
@@ -75,20 +80,23 @@ final class DatabaseSurvey {
   private final List<DatabaseState> states = new ArrayList<>();
   private final Map<String, NodeConfig> localNodesByShard = new LinkedHashMap<>();
   private final Map<String, SurvivingDatabase> databasesByShard = new LinkedHashMap<>();
+  private final List<String> lostShardNames = new ArrayList<>();
   private boolean hasRecordOfSources;
 
   private DatabaseSurvey(
       LocalCluster cluster,
       SurvivingLog log,
-      boolean hasBackup,
+      @Nullable RestoredLog restored,
       Path scratchDirectory,
       LiveSurvey.Options liveOptions) {
     this.cluster = cluster;
     this.log = log;
-    this.hasBackup = hasBackup;
+    this.restored = restored;
+    hasBackup = restored != null;
     this.scratchDirectory = scratchDirectory;
     config = cluster.getConfig();
     schema = config.federation().getSchema();
+    laterCommits = new LaterCommits(log);
     liveSurvey = new LiveSurvey(config.federation(), log, liveOptions);
   }
 
@@ -96,12 +104,12 @@ final class DatabaseSurvey {
   static Result run(
       LocalCluster cluster,
       SurvivingLog log,
-      boolean hasBackup,
+      @Nullable RestoredLog restored,
       Path scratchDirectory,
       LiveSurvey.Options liveOptions)
       throws IOException {
     DatabaseSurvey survey =
-        new DatabaseSurvey(cluster, log, hasBackup, scratchDirectory, liveOptions);
+        new DatabaseSurvey(cluster, log, restored, scratchDirectory, liveOptions);
     try {
       for (Shard shard : cluster.getConfig().federation().getShards()) {
         if (!shard.source().readOnly()) {
@@ -111,6 +119,10 @@ final class DatabaseSurvey {
       survey.compareDatabases();
       survey.compareLiveDatabases();
       survey.checkSourcesAreRecorded();
+      survey.reportLostPeriod();
+      survey.result.keptAmendments().addAll(survey.laterCommits.listSharedTransactions());
+      survey.liveSurvey.rollBackUndecided(survey.result.doubts().isEmpty());
+      survey.result.findings().addAll(survey.liveSurvey.getFindings());
       return survey.result;
     } finally {
       survey.liveSurvey.close();
@@ -200,9 +212,54 @@ final class DatabaseSurvey {
                   .formatted(shard.getName(), cause, log.getHeadNumber()));
       result.restoredNodes().addAll(localNodes);
       comparedNames.add(shard.getName());
+      lostShardNames.add(shard.getName());
+      checkRowsAreSaved(shard);
     } else {
       addDoubt(
           shard.getName(), cause + ", and without a backup all documents lack their rows there");
+    }
+  }
+
+  private void checkRowsAreSaved(Shard shard) {
+    UnloggedRows rows = restored == null ? null : restored.findUnloggedRows(shard);
+    if (rows != null) {
+      addDoubt(
+          shard.getName(),
+          "the backup cannot fill it, because %s; it stays recovering until `docfed source rebaseline`"
+              .formatted(rows.describe()));
+    }
+  }
+
+  /** No database has a record of a commit that has changed only the lost stores. */
+  private void reportLostPeriod() {
+    if (restored == null) {
+      return;
+    }
+    if (restored.omittedImport() != null) {
+      addDoubt(
+          "the backup",
+          "its increments are used only up to commit %d, because %s"
+              .formatted(log.getHeadNumber(), restored.omittedImport().describe()));
+    }
+    if (lostShardNames.isEmpty()) {
+      return;
+    }
+    String names = String.join(", ", lostShardNames);
+    result
+        .findings()
+        .add(
+            "Any amendment after %s that changed only %s is lost, and reads as aborted."
+                .formatted(restored.time(), names));
+    // A live source's captures take commit numbers without a record.
+    long unrecordedCount =
+        config.federation().listLiveSources().isEmpty() ? laterCommits.countUnrecordedCommits() : 0;
+    if (unrecordedCount > 0) {
+      // This proves no loss, because the restart of a node also takes a number.
+      result
+          .findings()
+          .add(
+              "No database has an amendment for %d of the commit numbers after %d, which may be such amendments."
+                  .formatted(unrecordedCount, log.getHeadNumber()));
     }
   }
 
@@ -243,6 +300,7 @@ final class DatabaseSurvey {
     liveSurvey.addManagedDatabase(shard, database);
     if (isNewer) {
       checkAmendmentIds(name, database.readAmendmentIdStart());
+      laterCommits.addDatabase(database);
       result.rebaselinedNodes().addAll(localNodes);
     } else if (isEmpty && hasBackup) {
       // The log holds no adopted rows.
@@ -343,14 +401,19 @@ final class DatabaseSurvey {
           "it holds amendments whose parts %s lacks, of %s"
               .formatted(parts.otherName(), formatIds(parts.ids())));
     }
-    result.findings().addAll(liveSurvey.getFindings());
+
     result.undecidedLines().addAll(liveSurvey.getUndecidedLines());
-    result.liveAmendments().addAll(liveSurvey.listKeptAmendments());
+    result.keptAmendments().addAll(liveSurvey.listKeptAmendments());
   }
 
   private void addLiveDatabase(Source source) {
     try {
       LiveSurvey.LedgerSummary ledger = liveSurvey.addLiveSource(source);
+      if (ledger.knownSources().isEmpty()) {
+        addDoubt(
+            source.name(),
+            "its database has no ledger, as after `docfed source release`, so it may hold parts of amendments that the other sources lack. Those read as aborted, and must not be sent again");
+      }
       checkKnownSources(source.name(), ledger.knownSources());
       checkAmendmentIds(source.name(), ledger.expiredNumber());
     } catch (DocfedException e) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.node.PlacementFile;
-import io.docfed.commitlog.raft.CommitArchiver;
 import io.docfed.definition.ClusterDefinition;
 import io.docfed.definition.DefinitionLog;
 import io.docfed.definition.placement.PlacementLog;
@@ -19,16 +18,16 @@ import io.docfed.rpc.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which versions of the definition a backup's increments can hold, and saves them. A
- * restored store is then like that of a node that was down since the backup. See
- * journal/backup-storage.md.
+ * Saves the versions of the definition that a backup's increments hold. A restored store is like
+ * that of a node that was down since the backup. See journal/backup-storage.md.
  */
-final class DefinitionArchiver implements CommitArchiver.DefinitionSaver {
+final class DefinitionArchiver {
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClusterDirectory directory;
@@ -42,24 +41,19 @@ final class DefinitionArchiver implements CommitArchiver.DefinitionSaver {
     this.backup = backup;
   }
 
-  long readActiveVersion() {
-    return log.getCommitLog().readHead(Deadline.after(LOG_TIMEOUT)).definitionVersion();
-  }
-
   String readFederationText(long version) {
     return readVersion(version).federationText();
   }
 
-  @Override
-  public @Nullable String saveVersion(long version) throws IOException {
-    String obstacle =
-        backup.findPosition() == null
-            ? "has changed the definition of an earlier release's backup"
-            : findReplayObstacle(readVersion(version - 1), readVersion(version));
-    if (obstacle == null) {
-      writeVersion(version);
+  /** Returns the rows of the managed databases that the version, in commit number, has added. */
+  @Nullable UnloggedRows findAdoptedRows(long version, long number) {
+    ClusterDefinition next = readVersion(version);
+    if (next.wasMadeByController()) {
+      return null;
     }
-    return obstacle;
+    Map<String, byte[]> metadata = log.getCommitLog().readMetadata(Deadline.after(LOG_TIMEOUT));
+    return UnloggedRows.findAdopted(
+        number, readVersion(version - 1).createFederation(), next.createFederation(), metadata);
   }
 
   /** Machines join, and the log's members move, without a new version. */
@@ -69,7 +63,7 @@ final class DefinitionArchiver implements CommitArchiver.DefinitionSaver {
     }
   }
 
-  private void writeVersion(long version) throws IOException {
+  void writeVersion(long version) throws IOException {
     PlacementState state = readState();
     directory.tryRefreshPlacement();
     List<ClusterDefinition> versions =
@@ -92,12 +86,14 @@ final class DefinitionArchiver implements CommitArchiver.DefinitionSaver {
     return new PlacementLog(log.getCommitLog()).findState(Deadline.after(LOG_TIMEOUT));
   }
 
-  private static @Nullable String findReplayObstacle(
-      ClusterDefinition previous, ClusterDefinition next) {
+  /** Returns why the version makes an earlier backup restore only the whole cluster, or null. */
+  @Nullable String findFullBackupReason(long version) {
+    ClusterDefinition previous = readVersion(version - 1);
+    ClusterDefinition next = readVersion(version);
     if (next.wasMadeByController()) {
       return null;
     }
-    // Only the operator's cluster file, which no backup holds, would tell a restore these nodes.
+
     if (!Set.copyOf(previous.nodes()).equals(Set.copyOf(next.nodes()))
         || !previous.rangesBySource().equals(next.rangesBySource())) {
       return "has applied other nodes or shards";

@@ -1,7 +1,8 @@
 package io.docfed.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
@@ -20,17 +21,18 @@ import io.docfed.model.Deadline;
 import io.docfed.model.DefinitionChangedException;
 import io.docfed.model.DefinitionRetries;
 import io.docfed.model.DocfedException;
+import io.docfed.model.catalog.Federation;
 import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Peer;
 import io.docfed.rpc.Topology;
 import io.docfed.source.backup.ShardBackup;
 import io.docfed.source.client.ShardExport;
-import io.docfed.source.retention.LastBackup;
 import io.docfed.source.wire.DocumentDecoder;
 import io.docfed.storage.StoredObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +58,34 @@ record FullBackup(
   private static final int MAX_EXPORT_ATTEMPT_COUNT = 50;
 
   /** The shards' snapshot, and a commit that is not before the end of the log's copy. */
-  private record Export(LogHead head, long maxLogNumber) {}
+  private record Export(LogHead head, BackupDirectory.LogEnd logEnd) {}
+
+  /** A backup that has all of its files but the manifest. */
+  record Pending(
+      Path dataDirectory,
+      BackupDirectory backup,
+      LogPosition position,
+      BackupDirectory.LogEnd logEnd,
+      Federation federation,
+      Map<Shard, String> unmappedNamesByShard,
+      Progress progress) {
+    /** Can be repeated. */
+    void completeBackup() throws IOException {
+      backup.writeManifest(position, logEnd, federation, unmappedNamesByShard);
+      if (!federation.listLiveSources().isEmpty()) {
+        // The backup is complete, so a later definition must not fail it.
+        try (LocalCluster cluster = LocalCluster.openAsWritten(dataDirectory);
+            CommitLog log =
+                CommitLogs.connectWithoutFederation(
+                    cluster.getConfig().getTopology(), cluster.getConnection().getTransport())) {
+          backup.createRecord().writeTo(log, Deadline.after(LOG_TIMEOUT));
+        }
+      }
+      progress.finish(
+          "%d shards at snapshot %d in %s"
+              .formatted(unmappedNamesByShard.size(), position.number(), backup));
+    }
+  }
 
   private static final class UnloggedRowsException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -72,11 +102,22 @@ record FullBackup(
 
   /** A failure deletes the files, if their storage is reachable. */
   BackupDirectory writeBackup(DirectoryClaim claim) throws IOException, InterruptedException {
+    Pending pending = writeWithoutManifest(claim);
+    try {
+      pending.completeBackup();
+      return pending.backup();
+    } catch (IOException | RuntimeException e) {
+      deleteIfIncomplete(pending.backup(), e);
+      throw e;
+    }
+  }
+
+  /** A failure deletes the files, if their storage is reachable. */
+  Pending writeWithoutManifest(DirectoryClaim claim) throws IOException, InterruptedException {
     return DefinitionRetries.runAttempts(() -> true, () -> runAttempt(claim));
   }
 
-  private BackupDirectory runAttempt(DirectoryClaim claim)
-      throws IOException, InterruptedException {
+  private Pending runAttempt(DirectoryClaim claim) throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.openActive(dataDirectory);
         CommitLog log =
             CommitLogs.connect(
@@ -114,8 +155,7 @@ record FullBackup(
     }
   }
 
-  private BackupDirectory writeUnderOneVersion(
-      LocalCluster cluster, CommitLog log, DirectoryClaim claim)
+  private Pending writeUnderOneVersion(LocalCluster cluster, CommitLog log, DirectoryClaim claim)
       throws IOException, InterruptedException {
     checkLogContinuesPredecessor(log, cluster.getConfig());
     List<Shard> shards =
@@ -125,15 +165,18 @@ record FullBackup(
     Map<Shard, String> unmappedNamesByShard = checkUnmappedData(cluster.getConnection(), shards);
     BackupDirectory backup = claim.claimDirectory();
     try {
-      writeFiles(cluster, log, shards, unmappedNamesByShard, backup);
-      return backup;
+      return writeFiles(cluster, log, shards, unmappedNamesByShard, backup);
     } catch (IOException | RuntimeException e) {
-      try {
-        backup.deleteIfIncomplete();
-      } catch (IOException deletionFailure) {
-        e.addSuppressed(deletionFailure);
-      }
+      deleteIfIncomplete(backup, e);
       throw e;
+    }
+  }
+
+  private static void deleteIfIncomplete(BackupDirectory backup, Exception failure) {
+    try {
+      backup.deleteIfIncomplete();
+    } catch (IOException deletionFailure) {
+      failure.addSuppressed(deletionFailure);
     }
   }
 
@@ -146,7 +189,7 @@ record FullBackup(
     }
   }
 
-  private void writeFiles(
+  private Pending writeFiles(
       LocalCluster cluster,
       CommitLog log,
       List<Shard> shards,
@@ -177,26 +220,19 @@ record FullBackup(
     checkLogContinuesPredecessor(log, config);
     backup.getFederationFile().writeString(config.federationText());
     PlacementFile.read(cluster.getDirectory().path()).write(backup.getPlacementFile());
-    LastBackup record =
-        new LastBackup(
-            head.snapshot().number(), Set.copyOf(Lists.transform(shards, Shard::getName)));
     if (log.getExpiry().readProgress(Duration.ZERO, Deadline.after(LOG_TIMEOUT)).expiredNumber()
-        > record.snapshot()) {
+        > head.position().number()) {
       throw new CommandException(
           "the backup took longer than the live sources' history_retention; raise that, and run it again");
     }
-    backup.writeManifest(
-        head.position(), export.maxLogNumber(), config.federation(), unmappedNamesByShard);
-    if (!config.federation().listLiveSources().isEmpty()) {
-      // The backup is complete, so a later definition must not fail it.
-      try (CommitLog unboundLog =
-          CommitLogs.connectWithoutFederation(
-              config.getTopology(), connection.getTransport().getRoot())) {
-        record.writeTo(unboundLog, Deadline.after(LOG_TIMEOUT));
-      }
-    }
-    progress.finish(
-        "%d shards at snapshot %d in %s".formatted(shards.size(), record.snapshot(), backup));
+    return new Pending(
+        dataDirectory,
+        backup,
+        head.position(),
+        export.logEnd(),
+        config.federation(),
+        unmappedNamesByShard,
+        progress);
   }
 
   /**
@@ -264,7 +300,7 @@ record FullBackup(
       throws IOException, InterruptedException {
     ClusterConfig config = connection.getConfig();
     LogHead head = log.readHead(Deadline.after(LOG_TIMEOUT));
-    AtomicLong maxLogNumber = new AtomicLong();
+    AtomicReference<BackupDirectory.LogEnd> logEnd = new AtomicReference<>();
     CompletableFuture<Boolean> isCheckpointUsable = new CompletableFuture<>();
     List<ParallelTasks.Task<BackupDirectory>> tasks = new ArrayList<>();
     tasks.add(
@@ -276,7 +312,8 @@ record FullBackup(
                 connection.getTransport(),
                 backup.getLogFile(),
                 () -> {
-                  maxLogNumber.set(checkLaterCommits(log, head));
+                  logEnd.set(
+                      new BackupDirectory.LogEnd(checkLaterCommits(log, head), Instant.now()));
                   isCheckpointUsable.complete(true);
                 });
           } finally {
@@ -294,7 +331,7 @@ record FullBackup(
     // All exports start concurrently, because a node keeps the snapshot only for one that has
     // started.
     ParallelTasks.runAll(tasks, tasks.size(), task -> task.run(backup));
-    return new Export(head, maxLogNumber.get());
+    return new Export(head, requireNonNull(logEnd.get()));
   }
 
   /**

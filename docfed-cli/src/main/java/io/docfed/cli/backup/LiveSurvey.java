@@ -38,7 +38,7 @@ final class LiveSurvey implements AutoCloseable {
    *
    * @param decision null to leave the undecided ones
    */
-  record Options(boolean isDryRun, @Nullable Decision decision) {}
+  record Options(boolean isDryRun, boolean acceptsDoubts, @Nullable Decision decision) {}
 
   /** The sources that a database knows, and the last commit whose record it has deleted. */
   record LedgerSummary(List<String> knownSources, long expiredNumber) {}
@@ -47,6 +47,7 @@ final class LiveSurvey implements AutoCloseable {
   private final Options options;
   private final LiveAgreementCheck check;
   private final Map<String, OwnerWriter> writersBySource = new LinkedHashMap<>();
+  private final Map<String, List<String>> undecidedBySource = new LinkedHashMap<>();
   private final List<String> findings = new ArrayList<>();
   private final List<String> undecidedLines = new ArrayList<>();
 
@@ -93,7 +94,7 @@ final class LiveSurvey implements AutoCloseable {
 
   /** Call it once, after all databases have been added. */
   List<LiveAgreementCheck.MissingParts> compareDatabases() {
-    Map<String, List<String>> undecidedBySource = new LinkedHashMap<>();
+
     writersBySource.forEach(
         (name, writer) -> undecidedBySource.put(name, commitProven(name, writer)));
     undecidedBySource.forEach(this::applyDecision);
@@ -117,13 +118,22 @@ final class LiveSurvey implements AutoCloseable {
   }
 
   private void applyDecision(String sourceName, List<String> names) {
-    if (options.decision() != null) {
-      finishTransactions(
-          sourceName, names, options.decision() == Decision.COMMIT, "as --undecided asks");
-    } else if (!names.isEmpty()) {
+    if (options.decision() == Decision.COMMIT) {
+      // Only the committed rows show which documents they belong to.
+      finishTransactions(sourceName, names, true, "as --undecided asks");
+    } else if (options.decision() == null && !names.isEmpty()) {
       undecidedLines.add(
           "%s: its prepared transactions %s are amendments that were either acknowledged or aborted"
               .formatted(sourceName, names));
+    }
+  }
+
+  /** A doubt may be resolved by a later copy of a database, which may prove such a transaction. */
+  void rollBackUndecided(boolean isFreeOfDoubts) {
+    if (options.decision() == Decision.ROLLBACK && (isFreeOfDoubts || options.acceptsDoubts())) {
+      undecidedBySource.forEach(
+          (sourceName, names) ->
+              finishTransactions(sourceName, names, false, "as --undecided asks"));
     }
   }
 

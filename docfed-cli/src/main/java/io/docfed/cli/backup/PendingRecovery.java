@@ -60,11 +60,11 @@ final class PendingRecovery {
   void save(
       List<NodeConfig> rebaselinedNodes,
       List<NodeConfig> otherReplicas,
-      List<AmendmentRecord> liveAmendments)
+      List<AmendmentRecord> keptAmendments)
       throws IOException {
     Files.write(
         getAmendmentFile(),
-        Codecs.encode(output -> Codecs.writeList(output, liveAmendments, AmendmentRecord::write)),
+        Codecs.encode(output -> Codecs.writeList(output, keptAmendments, AmendmentRecord::write)),
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
@@ -114,13 +114,14 @@ final class PendingRecovery {
 
   /** No mediator runs yet: it would serve the backup's mirrors beside the newer databases. */
   private void recoverLiveSources(Progress progress) throws IOException, InterruptedException {
-    LiveRecovery.run(
-        cluster,
-        nodes.isEmpty()
-            ? List.of()
-            : Codecs.readList(
-                new ByteReader(Files.readAllBytes(getAmendmentFile())), AmendmentRecord::read),
-        progress);
+    LiveRecovery.run(cluster, readKeptAmendments(), progress);
+  }
+
+  private List<AmendmentRecord> readKeptAmendments() throws IOException {
+    return nodes.isEmpty()
+        ? List.of()
+        : Codecs.readList(
+            new ByteReader(Files.readAllBytes(getAmendmentFile())), AmendmentRecord::read);
   }
 
   private Path getAmendmentFile() {
@@ -145,7 +146,8 @@ final class PendingRecovery {
                       "the database of %s lacks commits of the backup. Run `docfed source rebaseline %s`, which lists them, and then this command again"
                           .formatted(node.getName(), shard.source().name()));
                 }
-              });
+              },
+              readKeptAmendments());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.docfed.cli.backup;
 
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.DataDirectoryOption;
 import io.docfed.cli.cluster.LocalCluster;
@@ -9,7 +10,6 @@ import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
 import io.docfed.cli.node.ClusterConfig;
 import io.docfed.cli.node.NodeConfig;
-import io.docfed.cli.node.PlacementFile;
 import io.docfed.model.config.ConfigNode;
 import io.docfed.model.config.FederationLoader;
 import io.docfed.source.node.recovery.SurvivingLog;
@@ -83,37 +83,9 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (BackupLocation location =
-        backupLocation == null
-            ? null
-            : new BackupLocation(storage.createSettings(backupLocation))) {
-      recoverCluster(location == null ? null : location.openBackup(RestorePoint.END));
-    }
-    return 0;
-  }
-
-  private void recoverCluster(@Nullable BackupDirectory backup)
-      throws IOException, InterruptedException {
-    String backupId = backup == null ? "" : backup.readId();
-    try (LocalCluster cluster = openCluster(backup)) {
-      PendingRecovery pending = new PendingRecovery(cluster, backupId);
-      if (pending.exists()) {
-        pending.checkBackup();
-        System.out.println("An earlier run has compared the databases and filled the directories.");
-      } else {
-        prepareNodes(cluster, backup, pending);
-      }
-      if (!isDryRun && !skipsStart) {
-        pending.startCluster();
-        System.err.println(RestoreCommand.ACCOUNT_NOTICE);
-        System.out.println("The cluster has recovered. Take a new backup.");
-      }
-    }
-  }
-
-  private LocalCluster openCluster(@Nullable BackupDirectory backup) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(dataDirectory.getPath());
-
+    boolean isRepeated = false;
+    List<NodeConfig> claimedNodes = List.of();
     if (directory.holdsCluster()) {
       if (federationFile != null
           && Files.mismatch(federationFile, directory.getFederationFile()) >= 0) {
@@ -121,17 +93,80 @@ public final class RecoverCommand implements Callable<Integer> {
             "--config differs from %s, which the cluster uses"
                 .formatted(directory.getFederationFile()));
       }
-      if (backup != null && !isDryRun) {
-        RestoreTargets.restorePlacement(
-            directory, PlacementFile.read(backup.getPlacementFile()), "recover");
+      try (LocalCluster cluster = LocalCluster.open(directory.path())) {
+        isRepeated = new PendingRecovery(cluster, "").exists();
+        claimedNodes = isRepeated ? List.of() : claimLogDirectories(cluster);
+      }
+    }
+    String backupId;
+    try (BackupLocation location =
+        backupLocation == null
+            ? null
+            : new BackupLocation(storage.createSettings(backupLocation))) {
+      BackupDirectory backup = location == null ? null : location.openBackup(RestorePoint.END);
+      backupId = backup == null ? "" : backup.readId();
+      if (!isRepeated) {
+        if (location != null && backup != null) {
+          new CoverageRecord(directory.path(), location).checkReached(backup);
+        }
+        prepareCluster(directory, backup, backupId, claimedNodes);
+      }
+    }
+    try (LocalCluster cluster = LocalCluster.open(directory.path())) {
+      PendingRecovery pending = new PendingRecovery(cluster, backupId);
+      if (isRepeated) {
+        pending.checkBackup();
+        System.out.println("An earlier run has compared the databases and filled the directories.");
+      }
+      if (!isDryRun && !skipsStart) {
+        pending.startCluster();
+        System.err.println(RestoreCommand.ACCOUNT_NOTICE);
+        System.out.println("The cluster has recovered. Take a new backup.");
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the claimed nodes, which a dry run has none of. */
+  @CanIgnoreReturnValue
+  private List<NodeConfig> claimLogDirectories(LocalCluster cluster) throws IOException {
+    RestoreTargets.checkClusterIsStopped(cluster.getDirectory(), cluster.getConfig(), "recover");
+    return isDryRun ? List.of() : RestoreTargets.claimLogDirectories(cluster);
+  }
+
+  private void prepareCluster(
+      ClusterDirectory directory,
+      @Nullable BackupDirectory backup,
+      String backupId,
+      List<NodeConfig> claimedNodes)
+      throws IOException, InterruptedException {
+    Path scratchDirectory = directory.getRunDirectory().resolve("restored-log");
+    try (Closeable _ = () -> DurableFiles.deleteDirectory(scratchDirectory)) {
+      RestoredLog log =
+          backup == null
+              ? null
+              : new LogReplay(backup, RestorePoint.END, true).createLog(scratchDirectory);
+      try (LocalCluster cluster = openCluster(directory, log)) {
+        claimLogDirectories(cluster);
+        prepareNodes(cluster, log, new PendingRecovery(cluster, backupId));
+        RestoreTargets.releaseFormerMembers(cluster, claimedNodes);
+      }
+    }
+  }
+
+  private LocalCluster openCluster(ClusterDirectory directory, @Nullable RestoredLog log)
+      throws IOException {
+    if (directory.holdsCluster()) {
+      if (log != null && !isDryRun) {
+        RestoreTargets.restorePlacement(directory, log.placement(), "recover");
       }
       return LocalCluster.open(directory.path());
     }
     String text;
     if (federationFile != null) {
       text = ConfigNode.readText(federationFile);
-    } else if (backup != null) {
-      text = backup.getFederationFile().readString();
+    } else if (log != null) {
+      text = log.definition().federationFile().readString();
     } else {
       throw new CommandException(
           directory.path() + " holds no cluster, so pass --config or --from");
@@ -144,62 +179,66 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   private void prepareNodes(
-      LocalCluster cluster, @Nullable BackupDirectory backup, PendingRecovery pending)
+      LocalCluster cluster, @Nullable RestoredLog log, PendingRecovery pending)
       throws IOException, InterruptedException {
     ClusterConfig config = cluster.getConfig();
-    if (backup != null) {
-      backup.checkSameSources(config);
+    if (log != null) {
+      log.definition().checkSameSources(config);
+      log.definition().checkFits(config);
     }
-    ShardRestore.Context context =
-        backup == null
-            ? null
-            : new ShardRestore.Context(
-                config, backup, backup.loadFederation(config), options, true);
-    RestoreTargets.checkClusterIsStopped(cluster.getDirectory(), config, "recover");
     List<NodeConfig> nodes = RestoreTargets.listLocalNodes(cluster);
     if (nodes.isEmpty()) {
       return;
     }
-    Path scratchDirectory = cluster.getDirectory().getRunDirectory().resolve("restored-log");
-    try (RestoreTargets targets = new RestoreTargets(cluster, nodes);
-        Closeable _ = () -> DurableFiles.deleteDirectory(scratchDirectory)) {
+    try (RestoreTargets targets = new RestoreTargets(cluster, nodes)) {
       targets.checkLogDirectories();
-      Path logFile = backup == null ? null : backup.fetchLogFile(scratchDirectory);
-      DatabaseSurvey.Result survey = surveyDatabases(cluster, logFile, targets);
+      DatabaseSurvey.Result survey = surveyDatabases(cluster, log, targets);
       printSurvey(survey);
-      List<ShardRestore> shards = new ArrayList<>();
-      for (NodeConfig node : survey.restoredNodes()) {
-        shards.add(
-            new ShardRestore(Objects.requireNonNull(context), node, targets.getDirectory(node)));
-      }
+      List<ShardRestore> shards =
+          log == null ? List.of() : listRestores(config, log, survey, targets);
       ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::verifyFile);
       ParallelTasks.runAll(shards, RestoreTargets.THREAD_COUNT, ShardRestore::checkTarget);
       if (isDryRun) {
         return;
       }
-      targets.claimLogDirectories();
-
       Progress progress = new Progress("recover");
-      int nodeCount = targets.fillNodes(logFile, shards, progress);
+      int nodeCount = targets.fillNodes(log, shards, progress);
       // An interrupted run may have filled a database, which this run has kept.
       for (NodeConfig node : nodes) {
         targets.getDirectory(node).endRestore();
       }
-      pending.save(survey.rebaselinedNodes(), survey.otherReplicas(), survey.liveAmendments());
+      pending.save(survey.rebaselinedNodes(), survey.otherReplicas(), survey.keptAmendments());
       progress.finish(nodeCount + " directories filled");
     }
   }
 
+  private List<ShardRestore> listRestores(
+      ClusterConfig config, RestoredLog log, DatabaseSurvey.Result survey, RestoreTargets targets)
+      throws IOException {
+    BackupDirectory backup = log.definition().backup();
+    ShardRestore.Context context =
+        new ShardRestore.Context(config, backup, backup.readFederation(), options, true);
+    List<ShardRestore> shards = new ArrayList<>();
+    for (NodeConfig node : survey.restoredNodes()) {
+      if (!log.definition()
+          .followsBackup(RestoreTargets.getShard(config, node), context.backedUp())) {
+        shards.add(new ShardRestore(context, node, targets.getDirectory(node)));
+      }
+    }
+    return shards;
+  }
+
   private DatabaseSurvey.Result surveyDatabases(
-      LocalCluster cluster, @Nullable Path logFile, RestoreTargets targets) throws IOException {
+      LocalCluster cluster, @Nullable RestoredLog restored, RestoreTargets targets)
+      throws IOException {
     Path scratch = targets.getScratchDirectory();
-    try (BackupLog log = logFile == null ? null : new BackupLog(logFile, scratch)) {
+    try (BackupLog log = restored == null ? null : new BackupLog(restored.file(), scratch)) {
       return DatabaseSurvey.run(
           cluster,
           log == null ? SurvivingLog.EMPTY : log,
-          log != null,
+          restored,
           log == null ? scratch : scratch.resolve("stores"),
-          new LiveSurvey.Options(isDryRun, decision));
+          new LiveSurvey.Options(isDryRun, acceptsDoubts, decision));
     }
   }
 

@@ -18,6 +18,7 @@ import io.docfed.source.node.recovery.SurvivingDatabase;
 import io.docfed.source.node.storage.ShardData;
 import io.docfed.source.store.StoreProvider;
 import io.docfed.storage.DurableFiles;
+import io.docfed.storage.StoredObject;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -95,31 +96,51 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!restoresAllNodes && !excludedNames.isEmpty()) {
       throw new CommandException("--except needs --all");
     }
+    List<NodeConfig> claimedNodes =
+        restoresAllNodes && printedName == null ? claimLogDirectories() : List.of();
     try (BackupLocation location = new BackupLocation(storage.createSettings(backupLocation))) {
-      BackupDirectory backup = location.openBackup(point);
       if (printedName != null) {
-        try (InputStream content = backup.getFile(printedName).openInput()) {
+        try (InputStream content = location.openBackup(point).getFile(printedName).openInput()) {
           content.transferTo(System.out);
         }
       } else if (restoresAllNodes) {
-        restoreCluster(backup, point);
+        BackupDirectory backup = location.openBackup(point);
+        if (until == null) {
+          new CoverageRecord(dataDirectory.getPath(), location).checkReached(backup);
+        }
+        restoreCluster(backup, point, claimedNodes);
       } else {
-        restoreNamedNodes(backup);
+        restoreNamedNodes(location.openNewestBackup());
       }
     }
     return 0;
   }
 
+  private List<NodeConfig> claimLogDirectories() throws IOException {
+    try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
+      RestoreTargets.checkClusterIsStopped(cluster.getDirectory(), cluster.getConfig(), "--all");
+      cluster
+          .getDirectory()
+          .checkRestoreTargets(
+              RestoreTargets.listLocalNodes(cluster).stream()
+                  .map(NodeConfig::getName)
+                  .filter(name -> !excludedNames.contains(name))
+                  .toList());
+      return RestoreTargets.claimLogDirectories(cluster);
+    }
+  }
+
   private void restoreNamedNodes(BackupDirectory backup) throws IOException, InterruptedException {
     String snapshot = backup.readSnapshot();
     try (LocalCluster cluster = LocalCluster.open(dataDirectory.getPath())) {
-      ShardRestore.Context context = createContext(cluster, backup);
+      ShardRestore.Context context = createContext(cluster, new RestoredDefinition(backup));
       try (RestoreTargets targets =
               new RestoreTargets(cluster, listNamedNodes(cluster, nodeNames));
           RunningLogCheck logCheck = RunningLogCheck.connect(cluster)) {
         List<ShardRestore> shards = selectShards(context, targets, new ArrayList<>());
         if (logCheck != null) {
           logCheck.checkPositions(shards);
+          logCheck.checkImports(cluster, shards);
         }
 
         Progress progress = new Progress("restore");
@@ -132,58 +153,81 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restoreCluster(BackupDirectory backup, RestorePoint point)
+  private void restoreCluster(
+      BackupDirectory backup, RestorePoint point, List<NodeConfig> claimedNodes)
       throws IOException, InterruptedException {
     ClusterDirectory directory = ClusterDirectory.open(dataDirectory.getPath());
-    RestoreTargets.checkClusterIsStopped(directory, directory.loadConfig(), "--all");
     Path scratchDirectory = directory.getRunDirectory().resolve("restored-log");
     try (Closeable _ = () -> DurableFiles.deleteDirectory(scratchDirectory)) {
-      RestorePoint.RestoredLog log = point.createLog(backup, scratchDirectory);
+      RestoredLog log = new LogReplay(backup, point, false).createLog(scratchDirectory);
       RestoreTargets.restorePlacement(directory, log.placement(), "--all");
       try (LocalCluster cluster = LocalCluster.open(directory.path())) {
         RestoreTargets.checkClusterIsStopped(directory, cluster.getConfig(), "--all");
+        RestoreTargets.claimLogDirectories(cluster);
         fillCluster(cluster, backup, log);
+        RestoreTargets.releaseFormerMembers(cluster, claimedNodes);
+        System.err.println("The cluster lacks what was committed after " + log.time() + ".");
         warnOfLiveAmendments(cluster.getConfig());
-        if (!log.federationFile().readString().equals(cluster.getConfig().federationText())) {
+        StoredObject federationFile = log.definition().federationFile();
+        if (!federationFile.readString().equals(cluster.getConfig().federationText())) {
           System.err.printf(
               "The restored definition is that of %s, from which %s differs. `docfed cluster start` keeps the restored one.%n",
-              log.federationFile(), directory.getFederationFile());
+              federationFile, directory.getFederationFile());
         }
       }
     }
     System.err.println(ACCOUNT_NOTICE);
   }
 
-  private void fillCluster(
-      LocalCluster cluster, BackupDirectory backup, RestorePoint.RestoredLog log)
+  private void fillCluster(LocalCluster cluster, BackupDirectory backup, RestoredLog log)
       throws IOException, InterruptedException {
-    ShardRestore.Context context = createContext(cluster, backup);
+    ShardRestore.Context context = createContext(cluster, log.definition());
     List<NodeConfig> keptNodes = new ArrayList<>(listNamedNodes(cluster, excludedNames));
     List<NodeConfig> nodes = new ArrayList<>(RestoreTargets.listLocalNodes(cluster));
+    nodes.removeAll(keptNodes);
     for (NodeConfig node : nodes) {
-      // Such a node starts empty, and gets all its rows from the commit log.
-      if (node.getRole() == Topology.Role.SOURCE
-          && backup.precedesRange(RestoreTargets.getShard(cluster.getConfig(), node))) {
-        keptNodes.add(node);
+      if (node.getRole() == Topology.Role.SOURCE) {
+        Shard shard = RestoreTargets.getShard(cluster.getConfig(), node);
+        checkRowsAreSaved(log, node, shard);
+        if (log.definition().followsBackup(shard, context.backedUp())) {
+          keptNodes.add(node);
+        }
       }
     }
     nodes.removeAll(keptNodes);
     try (RestoreTargets targets = new RestoreTargets(cluster, nodes)) {
-      targets.claimLogDirectories();
-      Path logFile = log.file().fetchPath();
       List<ShardRestore> shards = selectShards(context, targets, keptNodes);
-      checkKeptNodes(cluster, backup, logFile, targets, keptNodes);
-
+      checkKeptNodes(cluster, backup, log.file(), targets, keptNodes);
       Progress progress = new Progress("restore");
-      progress.finish(formatResult(targets.fillNodes(logFile, shards, progress), log.snapshot()));
+      progress.finish(
+          formatResult(targets.fillNodes(log, shards, progress), Long.toString(log.lastNumber())));
     }
   }
 
-  private ShardRestore.Context createContext(LocalCluster cluster, BackupDirectory backup)
+  private static void checkRowsAreSaved(RestoredLog log, NodeConfig node, Shard shard) {
+    UnloggedRows rows = log.findUnloggedRows(shard);
+    if (rows != null) {
+      throw new CommandException(
+          "the backup cannot restore %s to snapshot %d, because %s. %s --until %d on every machine, which discards all commits from that one on"
+              .formatted(
+                  node.getName(),
+                  log.lastNumber(),
+                  rows.describe(),
+                  rows.isImport()
+                      ? "If its store has survived, pass --except %s. Otherwise pass"
+                          .formatted(node.getName())
+                      : "Pass --except %s, and give it that database from a later dump, or any other and run `docfed source rebaseline`. Or pass"
+                          .formatted(node.getName()),
+                  rows.number() - 1));
+    }
+  }
+
+  private ShardRestore.Context createContext(LocalCluster cluster, RestoredDefinition definition)
       throws IOException {
-    ClusterConfig config = cluster.getConfig();
+    definition.checkFits(cluster.getConfig());
+    BackupDirectory backup = definition.backup();
     return new ShardRestore.Context(
-        config, backup, backup.loadFederation(config), options, restoresAllNodes);
+        cluster.getConfig(), backup, backup.readFederation(), options, restoresAllNodes);
   }
 
   private static String formatResult(int nodeCount, String snapshot) {

@@ -3,6 +3,7 @@ package io.docfed.cli.backup;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.cli.cluster.ClusterDirectory;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
@@ -150,32 +151,58 @@ final class RestoreTargets implements AutoCloseable {
     }
   }
 
-  /** Marks the directories before anything can fail, so that none starts as a new, empty log. */
-  void claimLogDirectories() throws IOException {
-    checkLogDirectories();
-    for (NodeConfig node : listNodes(Topology.Role.COMMIT_LOG)) {
-      getDirectory(node).beginRestore();
+  /**
+   * Marks the directories of this machine's commit-log nodes, so that none starts as a new, empty
+   * log. Call it before the backup is opened, and again once the placement is restored.
+   *
+   * @return the nodes, for {@link #releaseFormerMembers}
+   */
+  @CanIgnoreReturnValue
+  static List<NodeConfig> claimLogDirectories(LocalCluster cluster) throws IOException {
+    List<NodeConfig> nodes =
+        cluster.getLocalNodes().stream()
+            .filter(node -> node.getRole() == Topology.Role.COMMIT_LOG)
+            .toList();
+    try (RestoreTargets targets = new RestoreTargets(cluster, nodes)) {
+      targets.checkLogDirectories();
+      for (NodeConfig node : nodes) {
+        targets.getDirectory(node).beginRestore();
+      }
+    }
+    return nodes;
+  }
+
+  /** Unmarks those of the claimed nodes that the restored placement lacks. */
+  static void releaseFormerMembers(LocalCluster cluster, List<NodeConfig> claimedNodes)
+      throws IOException {
+    List<String> names = Lists.transform(cluster.getLocalNodes(), NodeConfig::getName);
+    List<NodeConfig> nodes =
+        claimedNodes.stream().filter(node -> !names.contains(node.getName())).toList();
+    try (RestoreTargets targets = new RestoreTargets(cluster, nodes)) {
+      for (NodeConfig node : nodes) {
+        targets.getDirectory(node).endRestore();
+      }
     }
   }
 
   /**
    * Fills the commit-log nodes, and then the shards.
    *
-   * @param logFile null for an empty log
+   * @param log null for an empty log
    * @return the count of filled nodes
    */
-  int fillNodes(@Nullable Path logFile, List<ShardRestore> shards, Progress progress)
+  int fillNodes(@Nullable RestoredLog log, List<ShardRestore> shards, Progress progress)
       throws IOException, InterruptedException {
     List<NodeConfig> logNodes = listNodes(Topology.Role.COMMIT_LOG);
     List<NodeConfig> nodes = new ArrayList<>(logNodes);
     shards.forEach(shard -> nodes.add(shard.getNode()));
     AtomicInteger filledCount = new AtomicInteger();
-    // The log comes first: its file is only verified as it is read.
+
     ParallelTasks.runAll(
         logNodes,
         THREAD_COUNT,
         node -> {
-          fillLogNode(node, logFile);
+          fillLogNode(node, log);
           progress.update(filledCount.incrementAndGet(), nodes.size());
         });
     ParallelTasks.runAll(
@@ -191,11 +218,15 @@ final class RestoreTargets implements AutoCloseable {
     return nodes.size();
   }
 
-  private void fillLogNode(NodeConfig node, @Nullable Path logFile) throws IOException {
+  private void fillLogNode(NodeConfig node, @Nullable RestoredLog log) throws IOException {
     Path path = getDirectory(node).getDataDirectory();
     DurableFiles.deleteDirectory(path);
     CommitLogBackup.restore(
-        logFile, cluster.getConfig().getTopology(), node.getName(), path, Accounts::suspendAccess);
+        log == null ? null : log.file(),
+        cluster.getConfig().getTopology(),
+        node.getName(),
+        path,
+        log == null ? Accounts::suspendAccess : log.createMetadataEditor());
   }
 
   @Override

@@ -11,11 +11,13 @@ import io.docfed.commitlog.client.CommitLogs;
 import io.docfed.model.Deadline;
 import io.docfed.model.catalog.Shard;
 import io.docfed.rpc.Topology;
+import io.docfed.source.node.apply.ShardCommits;
 import io.docfed.source.node.rebaseline.ReplacedRows;
 import io.docfed.source.node.storage.ShardStorage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a running commit log whether it can continue from the restored shards. */
@@ -52,6 +54,37 @@ final class RunningLogCheck implements AutoCloseable {
       // Throws if the changes after the backup have expired.
       if (shard.getShard().source().isLive()) {
         var _ = log.readCommits(shard.getShard().getName(), position, Deadline.after(LOG_TIMEOUT));
+      }
+    }
+  }
+
+  /**
+   * Call this before the stores are filled. Only a replica has the documents of an import that the
+   * log does not hold, and a live source loads its mirror again.
+   */
+  void checkImports(LocalCluster cluster, List<ShardRestore> shards)
+      throws IOException, InterruptedException {
+    for (ShardRestore restore : shards) {
+      Shard shard = restore.getShard();
+      if (shard.source().isLive()
+          || cluster.fetchStatuses(cluster.getConfig().listGroup(restore.getNode())).stream()
+              .anyMatch(NodeStatus::isReady)) {
+        continue;
+      }
+      long lastCommit = log.readSnapshot(Deadline.after(LOG_TIMEOUT)).getLastCommit(shard);
+      for (Commit commit :
+          new ShardCommits(
+              log, shard, restore.readPosition(), lastCommit, Deadline.createUnlimited())) {
+        if (commit instanceof Commit.Import imported
+            && imported.manifestsByShard().values().stream()
+                .anyMatch(manifest -> manifest.length == 0)) {
+          throw new CommandException(
+              "the commit log cannot continue %s from this backup, because %s. Start a replica that has them, or restore a later backup"
+                  .formatted(
+                      restore.getNode().getName(),
+                      new UnloggedRows(commit.getNumber(), Set.of(shard.getName()), true)
+                          .describe()));
+        }
       }
     }
   }

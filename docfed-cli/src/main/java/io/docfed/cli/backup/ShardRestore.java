@@ -129,6 +129,12 @@ final class ShardRestore {
   private void checkOmittedItems() throws IOException {
     String omission = describeOmittedItems();
     if (omission == null) {
+      Source backedUp = findEarlyFormatSource();
+      if (backedUp != null && HeaderlessItems.isAffected(backedUp)) {
+        System.err.printf(
+            "warning: the backup is from an earlier release, which omitted the items at %s whose document did not exist. No query showed them, and only a dump of that database has them%n",
+            shard);
+      }
       return;
     }
     if (databaseHasOmittedItems()) {
@@ -144,9 +150,16 @@ final class ShardRestore {
     System.err.println("warning: " + omission);
   }
 
+  /** Returns the shard's source as the backup defines it, if its format omitted items. */
+  private @Nullable Source findEarlyFormatSource() throws IOException {
+    return context.backup().readFormatVersion() > HeaderlessItems.FORMAT_VERSION
+        ? null
+        : context.backedUp().findSource(shard.source().name());
+  }
+
   private @Nullable String describeOmittedItems() throws IOException {
-    Source backedUp = context.backedUp().findSource(shard.source().name());
-    return backedUp == null || context.backup().readFormatVersion() > HeaderlessItems.FORMAT_VERSION
+    Source backedUp = findEarlyFormatSource();
+    return backedUp == null
         ? null
         : new HeaderlessItems(context.config().federation(), context.backup()::getShardFile)
             .describeVisibleItems(shard, backedUp);

@@ -11,6 +11,7 @@ import io.docfed.cli.node.NodeConfig;
 import io.docfed.cli.node.PlacementFile;
 import io.docfed.mediator.live.LiveSourceStatus;
 import io.docfed.rpc.DiskUsage;
+import io.docfed.source.backup.BackupStatus;
 import io.docfed.source.retention.LogRetention;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,12 +61,14 @@ final class StatusCommand implements Callable<Integer> {
                   .filter(status -> status.code() != null)
                   .map(status -> cluster.getConnection().getPeer(status.node()))
                   .toList());
+      BackupStatus backup = ClusterBackup.fetchStatus(cluster, statuses);
       System.out.println(
           json
-              ? formatJson(cluster.getDirectory(), statuses, disks, liveSources, retention)
+              ? formatJson(cluster.getDirectory(), statuses, disks, liveSources, retention, backup)
               : formatTable(statuses)
                   + formatLiveSources(liveSources)
                   + formatRetention(retention)
+                  + ClusterBackup.formatText(backup)
                   + formatLowDisks(disks));
     }
     return 0;
@@ -159,8 +162,10 @@ final class StatusCommand implements Callable<Integer> {
       List<NodeStatus> statuses,
       Map<String, DiskUsage> disks,
       List<LiveSourceStatus> liveSources,
-      LogRetention.@Nullable Plan retention) {
+      LogRetention.@Nullable Plan retention,
+      @Nullable BackupStatus backup) {
     ObjectNode root = MediatorClient.createObject();
+    ClusterBackup.addJson(root, backup);
     if (retention != null) {
       root.putObject("log_retention")
           .put("expired_through", retention.expiredNumber())

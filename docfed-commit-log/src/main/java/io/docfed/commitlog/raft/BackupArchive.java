@@ -1,5 +1,6 @@
 package io.docfed.commitlog.raft;
 
+import io.docfed.commitlog.RecordStore;
 import io.docfed.commitlog.state.Archive;
 import io.docfed.commitlog.state.ArchiveReplay;
 import io.docfed.commitlog.state.LogStateMachine;
@@ -29,7 +30,7 @@ public final class BackupArchive implements AutoCloseable {
       CommitLogBackup.extractFiles(file, extracted);
     } catch (IOException e) {
       DurableFiles.deleteDirectory(scratchDirectory);
-      throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
+      throw new IOException("cannot restore " + file + ": " + e.getMessage(), e);
     }
     store = ArchiveStores.open(scratchDirectory.resolve("archive"), _ -> {});
     store.restoreCheckpoint(extracted);
@@ -47,6 +48,11 @@ public final class BackupArchive implements AutoCloseable {
   /** Replaces the metadata by the map that the editor returns for it. */
   public void editMetadata(UnaryOperator<Map<String, byte[]>> editor) {
     CommitLogBackup.editMetadata(stateMachine, editor);
+  }
+
+  /** Replaces all records of the {@link RecordStore} whose keys start with an ASCII prefix. */
+  public void replaceRecords(String prefix, Map<String, byte[]> records) {
+    stateMachine.createReplay().replaceRecords(prefix, records);
   }
 
   /** Writes the current content as a {@link CommitLogBackup} file. */

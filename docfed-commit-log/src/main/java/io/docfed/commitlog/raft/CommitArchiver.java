@@ -1,7 +1,9 @@
 package io.docfed.commitlog.raft;
 
+import com.google.common.base.Suppliers;
 import io.docfed.commitlog.CommitLog;
 import io.docfed.commitlog.LogPosition;
+import io.docfed.commitlog.capture.CaptureState;
 import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.protocol.Methods;
 import io.docfed.commitlog.state.Archive;
@@ -22,10 +24,10 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,7 @@ public final class CommitArchiver {
   public static final class OtherHistoryException extends DocfedException {
     private static final long serialVersionUID = 1;
 
-    OtherHistoryException(LogPosition backupEnd) {
+    public OtherHistoryException(LogPosition backupEnd) {
       super(
           ErrorCode.INVALID_REQUEST,
           "the commit log lacks the backup's commit %d, so the backup is from another cluster, or from before a restore"
@@ -59,14 +61,14 @@ public final class CommitArchiver {
     }
   }
 
-  /** Called for each version of the definition, before the file with its commit is complete. */
-  public interface DefinitionSaver {
-    /** Saves what a restore of the version needs, or returns why the backup cannot hold it. */
-    @Nullable String saveVersion(long version) throws IOException;
+  /** Called for each commit, before the file with that commit is complete. */
+  public interface CommitListener {
+    /** Saves what a restore needs besides the commit, or returns why the backup cannot hold it. */
+    @Nullable String prepareCommit(ArchiveItem.Committed commit) throws IOException;
   }
 
   private final CommitLog log;
-  private final DefinitionSaver definitions;
+  private final CommitListener listener;
   private final Transport transport;
   private final CommitSegments segments;
 
@@ -78,14 +80,14 @@ public final class CommitArchiver {
   /** Continues after the existing files, or else after start, which is the backup's position. */
   public CommitArchiver(
       CommitLog log,
-      DefinitionSaver definitions,
+      CommitListener listener,
       Topology topology,
       Transport transport,
       CommitSegments segments,
       LogPosition start)
       throws IOException {
     this.log = log;
-    this.definitions = definitions;
+    this.listener = listener;
     this.transport = transport;
     this.segments = segments;
     members = new ArrayList<>(topology.getNodes(Topology.Role.COMMIT_LOG));
@@ -98,7 +100,7 @@ public final class CommitArchiver {
    * @throws BackupEndedException after archiving the commits that need no new backup
    */
   public LogPosition archiveCommits() throws IOException {
-    Instant time = Instant.now();
+
     checkLogContains(log, end);
     LogPosition head = log.readHead(Deadline.after(LOG_TIMEOUT)).position();
     try {
@@ -107,7 +109,7 @@ public final class CommitArchiver {
       copyCommits(e.lastPosition);
       throw e;
     }
-    segments.writeCoverage(new CommitSegments.Coverage(time, end.number()));
+
     return end;
   }
 
@@ -157,25 +159,47 @@ public final class CommitArchiver {
 
   private void writeItems(ResponseStream stream, OutputStream target) throws IOException {
     LogPosition position = end;
+    Supplier<Map<String, CaptureState>> captures =
+        Suppliers.memoize(() -> log.getCaptureLog().readStates(Deadline.after(LOG_TIMEOUT)));
     try (DataOutputStream output =
         new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(target, 1 << 16)))) {
       for (byte[] item; (item = CommitLogBackup.readItem(stream)) != null; ) {
+        writeItem(item, output);
         if (ArchiveItem.decode(item) instanceof ArchiveItem.Committed commit) {
-          String obstacle =
-              commit.record().body() instanceof CommitRecord.DefinitionChange change
-                  ? definitions.saveVersion(change.version())
-                  : commit.findReplayObstacle();
+          String obstacle = listener.prepareCommit(commit);
           if (obstacle != null) {
             throw new BackupEndedException(
                 "commit " + commit.record().position().number() + " " + obstacle, position);
           }
           position = commit.record().position();
+          if (!commit.liveSourceName().isEmpty()
+              && commit.record().body() instanceof CommitRecord.BulkChange) {
+            writeCheckpoint(commit, captures.get(), output);
+          }
         }
-        output.writeInt(item.length);
-        output.write(item);
       }
       output.writeInt(0);
     }
+  }
+
+  /**
+   * A first load, a reset and a new condition may change whether the mirror counts as loaded, which
+   * only capture's checkpoint records. Any checkpoint before the next reset tells that.
+   */
+  private static void writeCheckpoint(
+      ArchiveItem.Committed commit, Map<String, CaptureState> captures, DataOutputStream output)
+      throws IOException {
+    CaptureState capture = captures.get(commit.liveSourceName());
+    if (capture != null && capture.resetCommit() <= commit.record().position().number()) {
+      writeItem(
+          ArchiveItem.createCheckpoint(commit.liveSourceName(), capture.checkpoint()).encode(),
+          output);
+    }
+  }
+
+  private static void writeItem(byte[] item, DataOutputStream output) throws IOException {
+    output.writeInt(item.length);
+    output.write(item);
   }
 
   static void sendCommits(ServerCall call, Supplier<Archive> newestArchive)

@@ -1,7 +1,7 @@
 package io.docfed.commitlog.raft;
 
+import com.google.common.collect.Iterables;
 import io.docfed.commitlog.LogPosition;
-import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.commitlog.state.ArchiveItem;
 import io.docfed.commitlog.state.ArchiveReplay;
 import io.docfed.storage.ObjectStorage;
@@ -30,7 +30,24 @@ public record CommitSegments(ObjectStorage storage) {
   private static final Pattern COVERAGE = Pattern.compile("([0-9T:.-]+Z)(?: ([0-9]{1,18}))?\\s*");
 
   /** Every commit that was acknowledged before time is in the files, which reach lastNumber. */
-  public record Coverage(Instant time, long lastNumber) {}
+  public record Coverage(Instant time, long lastNumber) {
+    /** Returns null if the file does not exist. */
+    public static @Nullable Coverage read(StoredObject file) throws IOException {
+      if (!file.exists()) {
+        return null;
+      }
+      Matcher text = COVERAGE.matcher(file.readString());
+      if (!text.matches()) {
+        throw new IOException(file + " is damaged: expected a time and a commit number");
+      }
+      return new Coverage(
+          Instant.parse(text.group(1)), text.group(2) == null ? 0 : Long.parseLong(text.group(2)));
+    }
+
+    public String format() {
+      return time + " " + lastNumber + "\n";
+    }
+  }
 
   /** Returns the complete files, oldest first. */
   public List<StoredObject> listFiles() throws IOException {
@@ -49,26 +66,38 @@ public record CommitSegments(ObjectStorage storage) {
         : start;
   }
 
+  /** Returns whether the files hold the commit, which proves that they are of its history. */
+  public boolean containsPosition(LogPosition position) throws IOException {
+    String minName = "%019d".formatted(position.number());
+    StoredObject file =
+        Iterables.find(listFiles(), candidate -> candidate.name().compareTo(minName) >= 0, null);
+    if (file == null) {
+      return false;
+    }
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(new GZIPInputStream(file.openInput())))) {
+      for (int length = input.readInt(); length != 0; length = input.readInt()) {
+        if (ArchiveItem.decode(input.readNBytes(length)) instanceof ArchiveItem.Committed commit
+            && commit.record().position().equals(position)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   StoredObject getFile(LogPosition end) {
     return new StoredObject(storage, "%019d-%016x.gz".formatted(end.number(), end.checksum()));
   }
 
   /** Returns null before the first increment. */
   public @Nullable Coverage readCoverage() throws IOException {
-    StoredObject file = getCoverageFile();
-    if (!file.exists()) {
-      return null;
-    }
-    Matcher text = COVERAGE.matcher(file.readString());
-    if (!text.matches()) {
-      throw new IOException(file + " is damaged: expected a time and a commit number");
-    }
-    return new Coverage(
-        Instant.parse(text.group(1)), text.group(2) == null ? 0 : Long.parseLong(text.group(2)));
+    return Coverage.read(getCoverageFile());
   }
 
-  void writeCoverage(Coverage coverage) throws IOException {
-    getCoverageFile().writeString(coverage.time() + " " + coverage.lastNumber() + "\n");
+  /** Call this after the files that it names are complete. */
+  public void writeCoverage(Coverage coverage) throws IOException {
+    getCoverageFile().writeString(coverage.format());
   }
 
   private StoredObject getCoverageFile() {
@@ -84,7 +113,7 @@ public record CommitSegments(ObjectStorage storage) {
    */
   public boolean replayCommits(
       BackupArchive backup,
-      Predicate<CommitRecord> isIncluded,
+      Predicate<ArchiveItem.Committed> isIncluded,
       UnaryOperator<byte[]> checkpointInvalidator)
       throws IOException {
     ArchiveReplay replay = backup.createReplay();
@@ -110,15 +139,15 @@ public record CommitSegments(ObjectStorage storage) {
       DataInputStream input,
       BackupArchive backup,
       ArchiveReplay replay,
-      Predicate<CommitRecord> isIncluded)
+      Predicate<ArchiveItem.Committed> isIncluded)
       throws IOException {
     boolean isKnownCommit = false;
     for (int length = input.readInt(); length != 0; length = input.readInt()) {
       ArchiveItem item = ArchiveItem.decode(input.readNBytes(length));
-      if (item instanceof ArchiveItem.Committed(CommitRecord record, String _)) {
+      if (item instanceof ArchiveItem.Committed commit) {
         // The backup's copy of the log ends a little after its snapshot.
-        isKnownCommit = backup.getArchive().contains(record.position());
-        if (!isKnownCommit && !isIncluded.test(record)) {
+        isKnownCommit = backup.getArchive().contains(commit.record().position());
+        if (!isKnownCommit && !isIncluded.test(commit)) {
           return false;
         }
       }

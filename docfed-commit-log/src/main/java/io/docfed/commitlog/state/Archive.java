@@ -70,7 +70,7 @@ public final class Archive {
   }
 
   /** Returns null if the commit has been deleted. */
-  @Nullable CommitRecord findRecord(long number) {
+  public @Nullable CommitRecord findRecord(long number) {
     CommitRecord recent = recentCommits.findRecord(number);
     if (recent != null) {
       return recent;

@@ -9,11 +9,11 @@ import io.docfed.commitlog.ChangePart;
 import io.docfed.commitlog.DocumentWrite;
 import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.commitlog.protocol.CommitRecord;
-import io.docfed.model.catalog.Shard;
 import io.docfed.model.io.ByteReader;
 import io.docfed.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads commits as the items of an incremental backup, which {@link ArchiveReplay} applies. */
 public final class ArchiveExport {
@@ -61,14 +61,14 @@ public final class ArchiveExport {
   }
 
   /**
-   * Capture commits a prepared transaction only if the log knows that its attempt has committed.
+   * Capture commits a prepared transaction only if the log knows that its attempt has committed. An
+   * attempt is stored under its batch's first commit, which need not change the attempt's sources.
    */
   private void addAttemptKeys(CommitRecord record, List<byte[]> keys) {
-    for (String sourceName :
-        record.body().getShardNames().stream().map(Shard::parseSourceName).distinct().toList()) {
+    for (String sourceName : archive.getState().captures.keySet()) {
       byte[] key =
           Table.appendNumber(Table.ATTEMPTS.createKey(sourceName), record.position().number());
-      byte[] attempt = archive.getState().captures.containsKey(sourceName) ? store.get(key) : null;
+      byte[] attempt = store.get(key);
       if (attempt != null) {
         keys.add(key);
         keys.add(
@@ -77,6 +77,21 @@ public final class ArchiveExport {
                     CommittedAttempt.read(new ByteReader(attempt)).attemptId())));
       }
     }
+  }
+
+  /** Returns the attempt of which a replay has appended only the first commits, or null. */
+  public @Nullable CommittedAttempt findDividedAttempt() {
+    for (String sourceName : archive.getState().captures.keySet()) {
+      byte[] prefix = Table.ATTEMPTS.createKey(sourceName);
+      for (byte[] key : store.scanKeys(prefix, Table.appendNumber(prefix, -1), true, 1)) {
+        CommittedAttempt last =
+            CommittedAttempt.read(new ByteReader(requireNonNull(store.get(key))));
+        if (last.firstNumber() + last.amendmentCount() - 1 > archive.getLastCommit(null)) {
+          return last;
+        }
+      }
+    }
+    return null;
   }
 
   private static void addPartKeys(CommitRecord.DocumentChanges changes, List<byte[]> keys) {

@@ -6,7 +6,6 @@ import io.docfed.commitlog.protocol.CommitRecord;
 import io.docfed.model.io.ByteReader;
 import io.docfed.model.io.ByteWriter;
 import io.docfed.storage.KeyValueStore;
-import org.jspecify.annotations.Nullable;
 
 /** One item of an incremental backup: a commit, or data to which the preceding commit refers. */
 public sealed interface ArchiveItem {
@@ -15,29 +14,15 @@ public sealed interface ArchiveItem {
    *
    * @param liveSourceName the source whose capture has made the commit, or ""
    */
-  record Committed(CommitRecord record, String liveSourceName) implements ArchiveItem {
-    /** Returns why the commit cannot be replayed on a backup, or null. */
-    public @Nullable String findReplayObstacle() {
-      return switch (record.body()) {
-        case CommitRecord.DocumentChanges _,
-            CommitRecord.BulkCapture _,
-            CommitRecord.Fence _,
-            CommitRecord.DefinitionChange _ ->
-            null;
-        case CommitRecord.Import _ when !liveSourceName.isEmpty() ->
-            "is the first load of the live source " + liveSourceName;
-        case CommitRecord.Import imported ->
-            imported.manifestsByShard().values().stream().anyMatch(manifest -> manifest.length == 0)
-                ? "is an import whose documents only the replicas hold"
-                : null;
-        case CommitRecord.Baseline _, CommitRecord.UntypedImport _ ->
-            "has accepted a database's own rows";
-      };
-    }
-  }
+  record Committed(CommitRecord record, String liveSourceName) implements ArchiveItem {}
 
   /** An entry of another table, such as a chunk or a large value. */
   record Data(KeyValueStore.Entry entry) implements ArchiveItem {}
+
+  /** Returns the item that gives the preceding commit's live source a checkpoint of its capture. */
+  static ArchiveItem createCheckpoint(String sourceName, byte[] checkpoint) {
+    return new Data(new KeyValueStore.Entry(Table.CAPTURES.createKey(sourceName), checkpoint));
+  }
 
   default byte[] encode() {
     ByteWriter output = new ByteWriter();

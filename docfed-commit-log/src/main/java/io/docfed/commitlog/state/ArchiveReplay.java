@@ -10,6 +10,7 @@ import io.docfed.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,12 @@ public final class ArchiveReplay {
   private void replayData(KeyValueStore.Entry entry) {
     String sourceName = requireNonNull(lastCommit).liveSourceName();
     CommitRecord record = lastCommit.record();
-    List<KeyValueStore.Entry> writes = new ArrayList<>(List.of(entry));
     byte[] value = requireNonNull(entry.value());
+    if (Arrays.equals(entry.key(), Table.CAPTURES.createKey(sourceName))) {
+      editCaptures(captures -> captures.replayCheckpoint(sourceName, value));
+      return;
+    }
+    List<KeyValueStore.Entry> writes = new ArrayList<>(List.of(entry));
     if (Arrays.equals(
         entry.key(), CaptureArchive.createConditionKey(sourceName, record.position().number()))) {
       editCaptures(captures -> captures.replayCondition(sourceName));
@@ -69,6 +74,22 @@ public final class ArchiveReplay {
       editCaptures(captures -> captures.replaceCheckpoints(checkpointInvalidator));
       machine.reload();
     }
+  }
+
+  /** Replaces all of the {@link StoredRecords} whose keys start with an ASCII prefix. */
+  public void replaceRecords(String prefix, Map<String, byte[]> records) {
+    List<KeyValueStore.Entry> writes = new ArrayList<>();
+    for (byte[] key :
+        store.scanKeys(
+            StoredRecords.createKey(prefix),
+            StoredRecords.createKey(prefix + Character.MAX_VALUE),
+            false,
+            Integer.MAX_VALUE)) {
+      writes.add(new KeyValueStore.Entry(key, null));
+    }
+    records.forEach(
+        (key, value) -> writes.add(new KeyValueStore.Entry(StoredRecords.createKey(key), value)));
+    store.write(writes);
   }
 
   private void editCaptures(Consumer<CaptureTransition> edit) {

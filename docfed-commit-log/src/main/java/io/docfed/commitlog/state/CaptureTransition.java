@@ -1,5 +1,7 @@
 package io.docfed.commitlog.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Decision;
@@ -117,8 +119,19 @@ final class CaptureTransition {
     commitUpload(getUploadId(body), number);
     putState(
         sourceName,
-        current.withHead(
-            new MirrorHead(LeaderTime.UNKNOWN, number, current.head().conditionCommit())));
+        new CaptureState(
+            current.sequence() + 1,
+            0,
+            current.holderId(),
+            current.checkpoint(),
+            current.status(),
+            new MirrorHead(LeaderTime.UNKNOWN, number, current.head().conditionCommit()),
+            current.uploadId(),
+            CaptureState.isReset(getUploadId(body)) ? number : current.resetCommit()));
+  }
+
+  void replayCheckpoint(String sourceName, byte[] checkpoint) {
+    putState(sourceName, requireNonNull(state.captures.get(sourceName)).withCheckpoint(checkpoint));
   }
 
   /** Records that the source's last replayed commit has set its condition. */

@@ -54,7 +54,7 @@ record StoredRecords(KeyValueStore store, long appliedIndex) {
     return new Query.Records.RecordPage(appliedIndex, records);
   }
 
-  private static byte[] createKey(String name) {
+  static byte[] createKey(String name) {
     return Bytes.concat(Table.RECORDS.getStartKey(), name.getBytes(UTF_8));
   }
 }

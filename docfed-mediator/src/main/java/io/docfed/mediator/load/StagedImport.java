@@ -19,6 +19,7 @@ import io.docfed.model.id.IdRange;
 import io.docfed.model.subquery.FieldFilter;
 import io.docfed.model.value.Document;
 import io.docfed.model.value.Row;
+import io.docfed.source.backup.BackupStatus;
 import io.docfed.source.client.LoggedLoad;
 import io.docfed.source.client.ReservationRegistry;
 import io.docfed.source.client.ShardImport;
@@ -59,6 +60,7 @@ final class StagedImport implements AutoCloseable {
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("import-lease").factory());
   private final Supplier<Optional<PlacementState>> placement;
+  private final Supplier<Boolean> hasIncrementalBackup;
   private volatile boolean mayHaveCommitted;
   private volatile boolean hasLoggedIds;
 
@@ -79,6 +81,7 @@ final class StagedImport implements AutoCloseable {
     this.deadline = deadline;
     placement =
         Suppliers.memoize(() -> Optional.ofNullable(new PlacementLog(log).findState(deadline)));
+    hasIncrementalBackup = Suppliers.memoize(() -> BackupStatus.isCommandRunning(log, deadline));
     long intervalMillis = ShardImport.RENEWAL_INTERVAL.toMillis();
     var _ =
         renewer.scheduleWithFixedDelay(
@@ -155,7 +158,9 @@ final class StagedImport implements AutoCloseable {
   private BulkLoad beginLoad(Shard shard) {
     ShardImport part = getPart(shard);
     BulkLoad load = part.beginLoad();
-    return LoggedLoad.isNeeded(shard, part.getReplicaCount()) || hasLearner(shard)
+    return LoggedLoad.isNeeded(shard, part.getReplicaCount())
+            || hasLearner(shard)
+            || hasIncrementalBackup.get()
         ? new LoggedLoad(load, log, importId, shard, deadline)
         : load;
   }

@@ -95,6 +95,10 @@ public final class ServerMetrics {
         .register(registry);
   }
 
+  public void registerBackupGauge(String name, Supplier<Number> value) {
+    Gauge.builder("docfed.backup." + name, value).register(registry);
+  }
+
   public void registerLiveSourceGauge(String name, String sourceName, Supplier<Number> value) {
     Gauge.builder("docfed.live." + name, value).tags("source", sourceName).register(registry);
   }

@@ -12,6 +12,7 @@ import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.ProcessCluster;
 import io.docfed.testing.LocalS3Server;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -101,7 +102,10 @@ class LiveBackupTest {
                       writeKey("other", 2))
                   .standardError())
           .contains("is not the key of s3://");
-      assertThat(cluster.getDataDirectory().resolve("nodes")).doesNotExist();
+      try (Stream<Path> files = Files.walk(cluster.getDataDirectory().resolve("nodes"))) {
+        assertThat(files.filter(Files::isRegularFile).map(file -> file.getFileName().toString()))
+            .containsOnly("identity", "lock", "restoring");
+      }
       assertThat(cluster.runCommand(createRestore("--until", "" + snapshot)).standardError())
           .contains("at snapshot " + snapshot + ";", "the databases of south keep their parts");
       cluster.runUp().requireSuccess();

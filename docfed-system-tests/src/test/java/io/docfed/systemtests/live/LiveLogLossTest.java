@@ -105,7 +105,10 @@ class LiveLogLossTest {
     assertThat(cluster.runFailingCommand("recover", "--from", backup, "--undecided", "rollback"))
         .contains("north: it holds amendments whose parts office lacks, of id [3]")
         .doesNotContain("billing lacks", "north lacks", "west lacks", "The sources agree");
-    cluster.runCommand("recover", "--from", backup, "--accept-doubts").requireSuccess();
+    assertThat(databases.queryStrings("postgres", "SELECT gid FROM pg_prepared_xacts")).hasSize(1);
+    cluster
+        .runCommand("recover", "--from", backup, "--accept-doubts", "--undecided", "rollback")
+        .requireSuccess();
 
     assertRecovered();
     assertThat(databases.queryStrings("postgres", "SELECT gid FROM pg_prepared_xacts")).isEmpty();
@@ -118,6 +121,11 @@ class LiveLogLossTest {
         .contains("north: its federation had the source added");
     cluster.runCommand("recover", "--accept-doubts").requireSuccess();
     assertRecovered();
+
+    deleteNodes();
+    databases.execute("north_orders", "DROP TABLE docfed_north_ledger");
+    assertThat(cluster.runFailingCommand("recover", "--dry-run"))
+        .contains("north: its database has no ledger");
   }
 
   private void assertRecovered() throws Exception {
