@@ -1,6 +1,6 @@
 // Saved searches with their alerts, and earlier versions of a document.
 import assert from "node:assert/strict";
-import { clickButton, getCard, openConsole, testInBrowser, waitForText } from "./support/browser.js";
+import { assertInViewport, clickButton, getCard, openConsole, testInBrowser, waitForText } from "./support/browser.js";
 import { amendDossier, createDossier, createLineItem, createUser } from "./support/federation.js";
 import { fillComparison, runSearch, runSql, selectCarrier } from "./support/pages.js";
 
@@ -63,4 +63,25 @@ testInBrowser("the history shows a whole earlier version", async (page) => {
   await history.getByLabel("UTC time").fill("2999-01-01T00:00");
   await clickButton(history, "Show");
   await waitForText(history.getByRole("group", { name: /^As of 2999/ }), "HELD");
+});
+
+testInBrowser("an earlier version is marked wherever the page is scrolled", async (page) => {
+  const items = Array.from({ length: 25 }, (_, index) => createLineItem(index + 1));
+  const { id } = await createDossier({ line_items: items });
+  await amendDossier(id, { set: { status: "HELD" } });
+  await openConsole(page, `#/document/${id}`);
+  const history = getCard(page, "History");
+  await history.getByRole("button", { name: "Show this version" }).nth(1).click();
+  const version = history.getByRole("group", { name: /^As of version/ });
+  await version.locator("tbody tr").last().scrollIntoViewIfNeeded();
+  await assertInViewport(version.getByText(/^As of version/));
+});
+
+testInBrowser("a search that was edited after it ran is not saved", async (page) => {
+  await openConsole(page, "#/search", (await createUser({ role: "analyst" })).token);
+  await selectCarrier(page, (await createDossier()).carrier);
+  await runSearch(page);
+  await fillComparison(page, "status", "is", "HELD");
+  await saveSearch(page, "held");
+  await waitForText(page.getByRole("alert"), "Run it, and then save it");
 });

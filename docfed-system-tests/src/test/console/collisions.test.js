@@ -179,3 +179,40 @@ testInBrowser("no button discards typed values without a question", async (page)
   assert.deepEqual(questions, ["Discard your edits of Line items 1?", "Discard this draft, in all tabs?"]);
   assert.equal(await page.getByLabel("Duty").inputValue(), "9.99");
 });
+
+testInBrowser("a field whose typing was deleted again keeps another officer's value", async (page) => {
+  const id = await openLineEditor(page);
+  const description = page.locator("fieldset").getByLabel("Description", { exact: true });
+  await description.press("End");
+  await description.press("x");
+  await description.press("Backspace");
+  await fillEditor(page, { Duty: "9.99" });
+  await amendFirstLine(id, { description: "other goods" });
+  await previewAgainstNewVersion(page);
+  await commitPreview(page);
+  const [item] = (await getDossier(id)).line_items;
+  assert.deepEqual([item.description, item.duty], ["other goods", "9.99"]);
+});
+
+testInBrowser("another officer's value can be kept in place of a typed one", async (page) => {
+  const id = await openLineEditor(page);
+  await fillEditor(page, { Quantity: "7", Duty: "9.99" });
+  await amendFirstLine(id, { quantity: 5 });
+  await previewAgainstNewVersion(page);
+  await clickButton(page, "Keep the other value of Quantity");
+  await previewAndCommit(page);
+  const [item] = (await getDossier(id)).line_items;
+  assert.deepEqual([item.quantity, item.duty], ["5", "9.99"]);
+});
+
+testInBrowser("a line is added again with the values that it had when it was deleted", async (page) => {
+  const id = await openLineEditor(page);
+  await fillEditor(page, { Duty: "9.99" });
+  await amendFirstLine(id, { quantity: 5 });
+  await amendDossier(id, DELETE_FIRST_LINE);
+  await previewAgainstNewVersion(page);
+  await clickButton(page, "Add it again");
+  await previewAndCommit(page);
+  const [item] = (await getDossier(id)).line_items;
+  assert.deepEqual([item.quantity, item.duty], ["5", "9.99"]);
+});

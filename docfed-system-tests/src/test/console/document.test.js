@@ -105,3 +105,12 @@ testInBrowser("the history pages through all changes of one amendment", async (p
   assert.equal(parts.size, 121);
   assert.equal(await getButton(card, "Next changes").count(), 0);
 });
+
+testInBrowser("a long number far into a collection is shown whole", async (page) => {
+  const items = Array.from({ length: 600 }, (_, index) => createLineItem(index + 1));
+  items[590].duty = "123456789012.50";
+  await openConsole(page, `#/document/${(await createDossier({ line_items: items })).id}`);
+  await submitLookup(page, "Go to line number", "591");
+  const cell = getCard(page, "Line items").locator("tr.marked td", { hasText: "012.50" });
+  assert.ok(await cell.evaluate((element) => element.scrollWidth <= element.clientWidth));
+});

@@ -79,7 +79,7 @@ type UnmappedData = {
   action: "delete" | "unlink" | "update";
   row_count: number;
 };
-type Preview = ChangeList & { unmapped_data: UnmappedData[] };
+type Preview = ChangeList & { unmapped_data: UnmappedData[]; unmapped_data_incomplete?: boolean };
 type PastAmendment = ChangeList & { version: number; operation: string; user: string; time: string; reason: string };
 type HistoryPage = { amendments: PastAmendment[]; next_before: number | null };
 

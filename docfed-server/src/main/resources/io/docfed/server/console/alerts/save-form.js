@@ -6,8 +6,8 @@ import { createElement, setChildren } from "../dom.js";
 /** Emits "saved" for each search that this tab saves. */
 export const savedSearchEvents = new EventTarget();
 
-/** @param {Statement} statement */
-export function createSaveForm({ sql, parameters }) {
+/** @param {Statement} statement @param {() => boolean} isOutdated whether the form has been edited since it ran */
+export function createSaveForm({ sql, parameters }, isOutdated) {
   const nameInput = createElement("input", { ariaLabel: "Name of the search", required: true, maxLength: 200 });
   const button = createElement("button", "Save the search");
   const outcome = createElement("div");
@@ -15,6 +15,10 @@ export function createSaveForm({ sql, parameters }) {
   /** @param {Event} event */
   async function onsubmit(event) {
     event.preventDefault();
+    if (isOutdated()) {
+      setChildren(outcome, createBanner("error", "The query above has been edited. Run it, and then save it."));
+      return;
+    }
     button.disabled = true;
     try {
       await callApi("saved-searches", { body: { name: nameInput.value, sql, parameters } });

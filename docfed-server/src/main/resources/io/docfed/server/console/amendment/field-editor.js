@@ -78,7 +78,10 @@ export function createFieldEditor(fragment, field, edit) {
   });
   control.setText(edit.texts[field.name] ?? originalText);
   let hasInput = field.name in edit.texts;
-  input.element.addEventListener("input", () => (hasInput = true));
+  // Typing the stored value asks for that value. Deleting what one has typed asks for nothing.
+  input.element.addEventListener("input", (event) => {
+    hasInput = !(event instanceof InputEvent && /^(delete|historyUndo)/.test(event.inputType));
+  });
   control.input.id = generateElementId();
   const label = createElement(
     "label",
@@ -99,6 +102,11 @@ export function createFieldEditor(fragment, field, edit) {
     isChanged,
     /** Beside `nullChoice`, a stored text of no characters means that it is checked. */
     isTyped: () => isChanged() || (hasInput && !nullChoice),
+    reset() {
+      control.setText(originalText);
+      hasInput = false;
+      if (nullChoice) nullChoice.checked = false;
+    },
     /** Returns undefined after showing a problem. */
     readValue() {
       const value = input.readValue();

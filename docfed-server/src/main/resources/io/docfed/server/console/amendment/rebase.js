@@ -1,6 +1,20 @@
 // Moves a draft to a document's latest version after a conflict.
-import { runQuery } from "../api.js";
+import { callApi, hasErrorCode, runQuery } from "../api.js";
 import { formatDocumentScope, getKeyField, quoteName } from "../schema.js";
+
+/**
+ * Returns the version that last deleted an item, or null if the history's first page does not show one.
+ * @param {Schema} schema @param {string} id @param {string} collectionName @param {Value} key @param {AbortSignal} signal
+ */
+async function findDeletionVersion(schema, id, collectionName, key, signal) {
+  const path = `documents/${encodeURIComponent(schema.type)}/${encodeURIComponent(id)}/history`;
+  /** @type {HistoryPage} */
+  const { amendments } = await callApi(`${path}?numbers_as_strings=true`, { signal });
+  const deletion = amendments.find(({ changes }) =>
+    changes.some((change) => change.collection === collectionName && change.key === key && !change.after),
+  );
+  return deletion?.version ?? null;
+}
 
 /**
  * @param {Schema} schema @param {string} id @param {RowEdit} edit @param {number} snapshot @param {AbortSignal} signal
@@ -22,7 +36,15 @@ async function rebaseEdit(schema, id, edit, snapshot, signal) {
   // Without a header the document is dropped, which the next preview reports.
   const isAbsent = !row && keyName !== null;
   const base = edit.base ?? original;
-  return { ...edit, original: row ?? original, base, isAbsent, isReinserted: isAbsent && edit.isReinserted };
+  let lastRow = row;
+  try {
+    // The item may have changed before it was deleted.
+    const version = isAbsent ? await findDeletionVersion(schema, id, fragment.name, original[keyName], signal) : null;
+    if (version !== null) [lastRow] = (await runQuery({ ...statement, snapshot: version - 1 }, signal)).rows;
+  } catch (error) {
+    if (!hasErrorCode(error, "SNAPSHOT_EXPIRED") && !hasErrorCode(error, "NOT_FOUND")) throw error;
+  }
+  return { ...edit, original: lastRow ?? original, base, isAbsent, isReinserted: isAbsent && edit.isReinserted };
 }
 
 /**

@@ -2,6 +2,7 @@
 import { createButton, createElement, setChildren } from "../dom.js";
 import { formatName } from "../format.js";
 import { getKeyField } from "../schema.js";
+import { isSameValue } from "../values/exact-json.js";
 import { createCollisionNote } from "./collision.js";
 import { createFieldEditor } from "./field-editor.js";
 
@@ -68,7 +69,23 @@ export function createRowEditor(fragment, edit, onEdit, onRemove) {
     if (needsDecision()) {
       note?.append(createButton("Add it again", reinsertItem), createButton("Drop my edit", onRemove));
     }
+    note?.append(...fieldEditors.filter(overwritesOtherValue).map(createKeepButton));
     setChildren(collisionSlot, note);
+  }
+
+  /** @param {(typeof fieldEditors)[number]} editor */
+  function overwritesOtherValue({ name, isChanged }) {
+    return !deletion.checked && isChanged() && edit.base && original && !isSameValue(edit.base[name], original[name]);
+  }
+
+  /** @param {(typeof fieldEditors)[number]} editor */
+  function createKeepButton(editor) {
+    return createButton(`Keep the other value of ${formatName(editor.name)}`, () => {
+      editor.reset();
+      showCollision();
+      onEdit();
+      focus();
+    });
   }
 
   function reinsertItem() {

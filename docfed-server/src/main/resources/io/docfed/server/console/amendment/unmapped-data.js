@@ -11,7 +11,7 @@ function describeEffect({ source, table, column, action, row_count: rowCount }) 
   return `${source} ${VERBS[action]} ${columnText}${formatRowCount(Number(rowCount))} of ${table}`;
 }
 
-/** @param {UnmappedData[]} entries */
+/** @param {UnmappedData[]} entries @param {boolean | undefined} isIncomplete */
 export function createUnmappedDataBanner(entries, isIncomplete) {
   return (
     (entries.length > 0 || isIncomplete === true) &&

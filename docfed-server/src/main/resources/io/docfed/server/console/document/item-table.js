@@ -1,6 +1,6 @@
 // A table of any number of items. In a long one only the visible rows exist, and blocks of items load on demand.
 import { createActionColumn, createElement, createRow, createScrollRegion, createTable, setChildren } from "../dom.js";
-import { createValue, formatName } from "../format.js";
+import { createValue, formatName, formatValue } from "../format.js";
 import { isNumericType } from "../schema.js";
 
 export const BLOCK_SIZE = 500;
@@ -12,6 +12,10 @@ const ROW_HEIGHT_PIXELS = 30;
 const VISIBLE_ROW_COUNT = 12;
 const MAX_CACHED_BLOCKS = 40;
 const CELL_PADDING_CHARACTERS = 4;
+
+/** Widths are in characters of the headings' smaller font. */
+const BODY_FONT_RATIO = 14 / 12;
+
 const MAX_FIXED_CHARACTERS = 26;
 const MIN_SHARED_CHARACTERS = 14;
 
@@ -53,12 +57,30 @@ export function createItemTable({ collection, count, firstItems, readItems, crea
   let firstIndex = 0;
   let markedIndex = -1;
   let isLoading = false;
+  let widths = columns.map(() => 0);
+
+  /** A column is as wide as its widest value so far. Long text shares the remaining width. @param {Row[]} items */
+  function widenColumns(items) {
+    widths = columns.map(({ title }, index) => {
+      const field = collection.fields[index];
+      const texts = field ? items.map((item) => formatValue(item[field.name] ?? "empty", field.type)) : ["Amend"];
+      const lengths = texts.map((text) => Math.ceil(text.length * BODY_FONT_RATIO));
+      return Math.max(widths[index], Math.max(field ? String(title).length : 0, ...lengths) + CELL_PADDING_CHARACTERS);
+    });
+    const isFixed = widths.map((width, index) => columns[index].isNumeric || width <= MAX_FIXED_CHARACTERS);
+    table
+      .querySelectorAll("th")
+      .forEach((cell, index) => (cell.style.width = isFixed[index] ? `${widths[index]}ch` : ""));
+    table.style.minWidth = `${widths.reduce((sum, width, index) => sum + (isFixed[index] ? width : MIN_SHARED_CHARACTERS), 0)}ch`;
+  }
 
   /** One block loads at a time, so that dragging the scroll bar does not queue a query for every position. @param {number} blockIndex */
   async function loadBlock(blockIndex) {
     isLoading = true;
     try {
-      blocks.set(blockIndex, await readItems(blockIndex * BLOCK_SIZE, BLOCK_SIZE));
+      const items = await readItems(blockIndex * BLOCK_SIZE, BLOCK_SIZE);
+      blocks.set(blockIndex, items);
+      widenColumns(items);
       if (blocks.size > MAX_CACHED_BLOCKS) {
         blocks.delete([...blocks.keys()][0]);
       }
@@ -78,6 +100,7 @@ export function createItemTable({ collection, count, firstItems, readItems, crea
       loadBlock(blockIndex);
     }
     const row = createRow(columns, item ? createCells(item) : columns.map(() => "…"));
+    for (const cell of row.cells) cell.title = cell.textContent ?? "";
     row.classList.toggle("marked", index === markedIndex);
     return row;
   }
@@ -108,16 +131,7 @@ export function createItemTable({ collection, count, firstItems, readItems, crea
     }
   };
 
-  // A column is as wide as its first values, and stays so while scrolling. Long text shares the remaining width.
-  const widths = columns.map(({ title }, index) => {
-    const field = collection.fields[index];
-    const texts = field ? [String(title), ...firstItems.map((item) => String(item[field.name]))] : ["Amend"];
-    return Math.max(...texts.map((text) => text.length)) + CELL_PADDING_CHARACTERS;
-  });
-  table.querySelectorAll("th").forEach((cell, index) => {
-    if (widths[index] <= MAX_FIXED_CHARACTERS) cell.style.width = `${widths[index]}ch`;
-  });
-  table.style.minWidth = `${widths.reduce((sum, width) => sum + (width > MAX_FIXED_CHARACTERS ? MIN_SHARED_CHARACTERS : width), 0)}ch`;
+  widenColumns(firstItems);
   viewport.classList.add("virtual");
   viewport.style.height = `${(VISIBLE_ROW_COUNT + 1) * ROW_HEIGHT_PIXELS + 1}px`;
   track.style.height = `${Math.min((count + 1) * ROW_HEIGHT_PIXELS, MAX_SCROLL_PIXELS)}px`;

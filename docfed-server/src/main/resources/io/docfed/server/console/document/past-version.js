@@ -71,9 +71,14 @@ export function createPastVersion({ schema, id, signal }) {
     if (requestNumber === requestCount) {
       const closeButton = createButton("Close", () => setChildren(slot));
       const region = createElement(
-        "div.entry",
+        "div.entry.past-version",
         { role: "group", ariaLabel: title },
-        createElement("div.bar", createElement("strong", title), closeButton),
+        createElement(
+          "div.bar.sticky",
+          createElement("strong", title),
+          "These values may have changed since.",
+          closeButton,
+        ),
         content,
       );
       setChildren(slot, region);

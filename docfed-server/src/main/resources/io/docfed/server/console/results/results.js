@@ -91,7 +91,7 @@ export function createResults({ schema, hasPlainHeadings, rerun, onError }) {
               onDownloadAborted,
               signal,
             }),
-        !firstPage.plan && createSaveForm(statement),
+        !firstPage.plan && createSaveForm(statement, () => isOutdated),
       );
     } catch (error) {
       if (!signal.aborted) {
