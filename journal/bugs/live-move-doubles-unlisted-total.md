@@ -11,3 +11,5 @@
 **Cost.** Up to two more rolled-back writes for a header that is inserted with items and triggers. A preview does not know that it is a move, so it shows the added total where the amendment is refused.
 
 **Test.** `LiveExactValueTest.aMoveCountsEachItemOnceOrIsRefused`, which failed before.
+
+**MySQL.** A model tester of that fix showed the same there. A move is now refused if its items' triggers change any moved value of the header, listed or not. Test: `AmendmentTest.refusesAMoveWhoseItemsATriggerWouldAddToTheMovedTotal` of the MySQL store. It was not run without the fix.

@@ -23,3 +23,13 @@
 **Cost.** The server writes a pre-image for each update and delete. Not measured.
 
 **What remains.** A dropped collection has no pre-images, and servers before 6.0 have none at all. Both are detected, as before.
+
+**Why the rest cannot be prevented.** MongoDB has no trigger, and a validator sees neither deletes, nor drops, nor a write that asks to bypass it. Only privileges refuse those, and the first option above says why docfed cannot rely on them. So the question is what can be undone:
+
+| Write | Why it is not undone |
+|---|---|
+| A drop, or a delete before 6.0 | The server keeps no copy. The commit log lacks adopted rows and unmapped properties, and a full copy in side collections would be dropped with the database |
+| A write that bypasses validation | It has a pre-image, but so has each write of `mongorestore` or of an operator's repair, which the manual prescribes. Undoing those would destroy the repair |
+| A delete during an import | A pre-image exists, so this may be possible. It was not attempted: the import's row count and its resumption depend on the rows that are present |
+
+In each case the node fails every read that could have seen the write, and names the operation or the missing count. `ForeignWriteTest` covers the detection. A restore of the source brings the committed rows back.

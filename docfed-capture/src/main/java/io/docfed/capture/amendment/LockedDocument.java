@@ -92,6 +92,9 @@ final class LockedDocument implements AutoCloseable {
 
   /** Returns the results of {@link #writeChange} for a preview, which verifies no mirror. */
   synchronized OwnerCall.StoredChanges writeChanges(List<DocumentChange> changes) {
+    if (!changes.stream().allMatch(transaction::isReversible)) {
+      return new OwnerCall.StoredChanges(changes, false, false);
+    }
     List<DocumentChange> stored = changes.stream().map(this::writeChange).toList();
     return new OwnerCall.StoredChanges(stored, hasOtherValues);
   }

@@ -252,14 +252,19 @@ final class DocumentDraft {
         guard.hasRowFilter() && request.operation() instanceof AmendmentRequest.Create;
     StoredHeader result = computeChanges(request, guard, unmappedData, mayCollide, dryRun);
     // A source would try such a create on the rows of a hidden document with its id.
+    Map<Source, OwnerCall.StoredChanges> liveResults =
+        mayCollide ? Map.of() : dryRun.checkAtSources();
     if (!mayCollide) {
-      checkLiveResults(
-          request, guard, result == null ? null : result.row(), dryRun.checkAtSources());
+      checkLiveResults(request, guard, result == null ? null : result.row(), liveResults);
     }
+    boolean isTried =
+        !mayCollide
+            && !dryRun.isTooLarge()
+            && liveResults.values().stream().allMatch(OwnerCall.StoredChanges::isTried);
     dryRun.releaseChanges();
     return new UnmappedDataJson.Listing(
         mayCollide ? Map.of() : unmappedData.listAffectedData(dryRun.getTriedChanges()),
-        dryRun.writesDatabase() && (mayCollide || dryRun.isTooLarge()));
+        dryRun.writesDatabase() && !isTried);
   }
 
   /**

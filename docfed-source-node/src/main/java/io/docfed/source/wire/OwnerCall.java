@@ -121,15 +121,25 @@ public sealed interface OwnerCall<R> {
    *
    * @param hasOtherValues whether its triggers or generated columns made them differ from the
    *     request
+   * @param isTried false if a preview could not write them without a lasting effect
    */
-  record StoredChanges(List<DocumentChange> changes, boolean hasOtherValues) {
+  record StoredChanges(List<DocumentChange> changes, boolean hasOtherValues, boolean isTried) {
+    public StoredChanges(List<DocumentChange> changes, boolean hasOtherValues) {
+      this(changes, hasOtherValues, true);
+    }
+
     public void write(ByteWriter output) {
       Codecs.writeList(output, changes, DocumentChange::write);
       output.writeBoolean(hasOtherValues);
+      output.writeBoolean(isTried);
     }
 
+    /** Release 0.3.0 neither sends nor reads isTried. */
     static StoredChanges read(ByteReader input) {
-      return new StoredChanges(Codecs.readList(input, DocumentChange::read), input.readBoolean());
+      return new StoredChanges(
+          Codecs.readList(input, DocumentChange::read),
+          input.readBoolean(),
+          input.getRemaining() == 0 || input.readBoolean());
     }
   }
 

@@ -111,6 +111,11 @@ public interface OwnerWriter extends AutoCloseable {
      */
     void writeRowsWithEffects(List<RowChange> changes);
 
+    /** Returns false if a write of the change would have an effect that survives a rollback. */
+    default boolean isReversible(DocumentChange change) {
+      return true;
+    }
+
     /** Returns the unmapped data that the change would delete or update, and changes nothing. */
     List<UnmappedData> listAffectedData(DocumentChange change);
 

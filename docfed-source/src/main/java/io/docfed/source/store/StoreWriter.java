@@ -39,6 +39,14 @@ public interface StoreWriter {
    */
   BulkLoad beginLoad(String importId);
 
+  /**
+   * Like {@link #beginLoad}, for a backup or a replica's copy. It accepts every value that the
+   * store can read, also one that an import may not write.
+   */
+  default BulkLoad beginCopy(String importId) {
+    return beginLoad(importId);
+  }
+
   /** Deletes the staged documents of an import that was not attached. */
   void discardImport(String importId);
 }

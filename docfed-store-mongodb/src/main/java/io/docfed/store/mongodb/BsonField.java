@@ -30,6 +30,7 @@ import org.bson.BsonInt64;
 import org.bson.BsonNull;
 import org.bson.BsonObjectId;
 import org.bson.BsonString;
+import org.bson.BsonSymbol;
 import org.bson.BsonValue;
 import org.bson.types.Decimal128;
 import org.bson.types.ObjectId;
@@ -148,10 +149,14 @@ public record BsonField(FieldMapping mapping, Type type) {
         && (type != Type.STRING || getField().type().isText());
   }
 
-  /**
-   * Returns the value at a dotted path, null if it is absent, or the value on the way that is not a
-   * document.
-   */
+  /** Stands for the value at a path through a scalar or an array. No field type accepts it. */
+  private static final class NonDocumentParent extends BsonSymbol {
+    NonDocumentParent(BsonValue parent) {
+      super(parent.getBsonType().name());
+    }
+  }
+
+  /** Returns the value at a dotted path, null if it is absent, or a {@link NonDocumentParent}. */
   public static BsonValue findValue(BsonDocument document, String path) {
     int dot = path.indexOf('.');
     BsonValue value = document.get(dot < 0 ? path : path.substring(0, dot), BsonNull.VALUE);
@@ -159,7 +164,7 @@ public record BsonField(FieldMapping mapping, Type type) {
         ? value
         : value.isDocument()
             ? findValue(value.asDocument(), path.substring(dot + 1))
-            : new BsonDocument(path.substring(0, dot), value.isArray() ? new BsonArray() : value);
+            : new NonDocumentParent(value);
   }
 
   /** Throws SOURCE_ERROR if the value does not fit the field. */
@@ -211,9 +216,14 @@ public record BsonField(FieldMapping mapping, Type type) {
     return switch (value) {
       case BsonNull _ -> null;
       case MalformedString _ -> throw mapping.createValueError(getPath() + " is not UTF-8");
+      case NonDocumentParent parent ->
+          throw mapping.createValueError(
+              "a parent of %s has the BSON type %s instead of object"
+                  .formatted(getPath(), parent.getSymbol()));
       case BsonValue _ when type == Type.JSON -> BsonJson.formatJson(value, mapping);
       case BsonArray elements when type == Type.ARRAY ->
-          StoredArrays.<BsonValue>convertAll(elements, createElementField()::toExternalValue);
+          StoredArrays.<BsonValue>convertAll(
+              elements, createElementField()::toCheckedExternalValue);
       case BsonDouble number when type == Type.DOUBLE && getField().type().isFloatingPoint() ->
           number.getValue();
       case BsonString text when type == Type.STRING -> text.getValue();
@@ -283,7 +293,7 @@ public record BsonField(FieldMapping mapping, Type type) {
             external.toString().matches("[0-9a-f]{24}")
                 ? new BsonObjectId(new ObjectId(external.toString()))
                 : null;
-        case JSON -> BsonJson.findBsonValue((JsonbValue) external);
+        case JSON -> BsonJson.findBsonValue((JsonbValue) external, false);
         case ARRAY -> findBsonArray((String) storedValue);
         case BOOL -> BsonBoolean.valueOf((Boolean) external);
         case DATE ->
@@ -336,6 +346,25 @@ public record BsonField(FieldMapping mapping, Type type) {
           storedValue, "it does not fit the BSON type " + type.getAlias());
     }
     return value;
+  }
+
+  /**
+   * Like {@link #toBsonValue}, but also converts what only the owner can have written: a number of
+   * another numeric type, and JSON of any keys and depth.
+   */
+  BsonValue toAdoptedBsonValue(@Nullable Object storedValue) {
+    Object external = storedValue == null ? null : mapping.findExternalValue(storedValue);
+    BsonValue value = storedValue == null || external == null ? null : findBsonValue(storedValue);
+    if (value == null && type == Type.JSON && external instanceof JsonbValue json) {
+      value = BsonJson.findBsonValue(json, true);
+    } else if (value == null && type.isNumber() && external instanceof Number) {
+      BigDecimal number = new BigDecimal(external.toString());
+      value =
+          number.scale() == 0 && number.unscaledValue().bitLength() < Long.SIZE
+              ? new BsonInt64(number.longValue())
+              : new BsonDecimal128(new Decimal128(number));
+    }
+    return value == null ? toBsonValue(storedValue) : value;
   }
 
   boolean isEpochMicros() {

@@ -24,6 +24,9 @@ final class BsonJson {
   /** MongoDB stores 100 levels, of which the path and the update need some. */
   private static final int MAX_DEPTH = 80;
 
+  /** A DBRef begins with these keys, in this order. */
+  private static final List<String> DB_REF_KEYS = List.of("$ref", "$id", "$db");
+
   private BsonJson() {}
 
   /** Throws SOURCE_ERROR for a value that JSON lacks, such as a date or NaN. */
@@ -60,41 +63,51 @@ final class BsonJson {
     };
   }
 
-  /** Returns null if no BSON value reads back as the value. A BSON null reads as NULL. */
-  static @Nullable BsonValue findBsonValue(JsonbValue value) {
+  /**
+   * Returns null if no BSON value reads back as the value. A BSON null reads as NULL.
+   *
+   * @param isAdopted whether MongoDB has held the value, so that no limit of new values applies
+   */
+  static @Nullable BsonValue findBsonValue(JsonbValue value, boolean isAdopted) {
+    Object root = value.getRoot();
     try {
-      return value.getRoot() instanceof JsonbValue.Null ? null : fromNode(value.getRoot(), 0);
+      return root instanceof JsonbValue.Null || !(isAdopted || isWritable(root, 0))
+          ? null
+          : fromNode(root);
     } catch (IllegalArgumentException _) {
       return null;
     }
   }
 
-  private static BsonValue fromNode(Object node, int depth) {
-    if (depth > MAX_DEPTH) {
-      throw new IllegalArgumentException("the depth exceeds " + MAX_DEPTH);
-    }
+  /** MongoDB gives keys such as $ref and $id a meaning. */
+  private static boolean isWritable(Object node, int depth) {
+    return depth <= MAX_DEPTH
+        && switch (node) {
+          case List<?> elements ->
+              elements.stream().allMatch(element -> isWritable(element, depth + 1));
+          case Map<?, ?> members ->
+              members.keySet().stream().noneMatch(key -> ((String) key).startsWith("$"))
+                  && members.values().stream().allMatch(member -> isWritable(member, depth + 1));
+          default -> true;
+        };
+  }
+
+  private static BsonValue fromNode(Object node) {
     return switch (node) {
       case String text -> new BsonString(text);
       case Boolean flag -> BsonBoolean.valueOf(flag);
       case BigDecimal number -> fromNumber(number);
-      case List<?> elements ->
-          new BsonArray(elements.stream().map(element -> fromNode(element, depth + 1)).toList());
+      case List<?> elements -> new BsonArray(elements.stream().map(BsonJson::fromNode).toList());
       case Map<?, ?> members -> {
         BsonDocument document = new BsonDocument();
-        members.forEach(
-            (key, member) -> document.put(checkKey((String) key), fromNode(member, depth + 1)));
+        DB_REF_KEYS.stream()
+            .filter(members::containsKey)
+            .forEach(key -> document.put(key, BsonNull.VALUE));
+        members.forEach((key, member) -> document.put((String) key, fromNode(member)));
         yield document;
       }
       default -> BsonNull.VALUE;
     };
-  }
-
-  /** MongoDB gives keys such as $ref and $id a meaning. */
-  private static String checkKey(String key) {
-    if (key.startsWith("$")) {
-      throw new IllegalArgumentException("the key " + key + " starts with $");
-    }
-    return key;
   }
 
   /** Chooses the most usual type that keeps the number's text. */

@@ -49,8 +49,8 @@ final class ImportStaging {
     this.side = side;
   }
 
-  BulkLoad beginLoad(String importId) {
-    return new Load(importId);
+  BulkLoad beginLoad(String importId, MappedFragment.Converter converter) {
+    return new Load(importId, converter);
   }
 
   /** Copies the finished loads: first the versions, which hide each document, and then the rows. */
@@ -165,6 +165,7 @@ final class ImportStaging {
 
   private final class Load implements BulkLoad {
     private final String importId;
+    private final MappedFragment.Converter converter;
     private final BsonObjectId loadId = new BsonObjectId();
     private final Map<String, List<BsonDocument>> pendingByCollection = new HashMap<>();
     private final Map<String, OwnerValidator> validatorsByCollection = new HashMap<>();
@@ -174,7 +175,8 @@ final class ImportStaging {
 
     private boolean finished;
 
-    Load(String importId) {
+    Load(String importId, MappedFragment.Converter converter) {
+      this.converter = converter;
       this.importId = importId;
     }
 
@@ -195,7 +197,7 @@ final class ImportStaging {
               new BsonDocument(
                   ROW,
                   fragment.createDocument(
-                      document.id(), row, path -> refusesNull(fragment, path))));
+                      document.id(), row, converter, path -> refusesNull(fragment, path))));
           pendingByteCount += row.estimateBytes();
           if (pendingByteCount >= MAX_PENDING_BYTES) {
             flushPendingRecords();

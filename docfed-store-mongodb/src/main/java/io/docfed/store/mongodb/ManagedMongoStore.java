@@ -281,7 +281,12 @@ final class ManagedMongoStore extends MongoStore {
 
   @Override
   public BulkLoad beginLoad(String importId) {
-    return staging.beginLoad(importId);
+    return staging.beginLoad(importId, BsonField::toBsonValue);
+  }
+
+  @Override
+  public BulkLoad beginCopy(String importId) {
+    return staging.beginLoad(importId, BsonField::toAdoptedBsonValue);
   }
 
   @Override

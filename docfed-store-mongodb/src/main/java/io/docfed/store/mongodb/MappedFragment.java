@@ -108,6 +108,11 @@ public record MappedFragment(
     return fragment;
   }
 
+  /** {@link BsonField#toBsonValue} or {@link BsonField#toAdoptedBsonValue}. */
+  interface Converter {
+    BsonValue convertValue(BsonField field, @Nullable Object storedValue);
+  }
+
   /** Returns a copy whose hasViewCollation agrees with the database. */
   MappedFragment detectViewCollation(Database database) {
     return new MappedFragment(
@@ -239,7 +244,7 @@ public record MappedFragment(
    * Returns the values that the change sets, by dotted path. Throws INVALID_REQUEST if one cannot
    * be stored.
    */
-  private BsonDocument createValues(RowChange change) {
+  private BsonDocument createValues(RowChange change, Converter converter) {
     Row row = Objects.requireNonNull(change.after());
     BsonDocument values = new BsonDocument();
     for (BsonField field : fields) {
@@ -247,7 +252,7 @@ public record MappedFragment(
         continue;
       }
       if (!field.mapping().isConstant()) {
-        values.put(field.getPath(), field.toBsonValue(row.get(field.getField())));
+        values.put(field.getPath(), converter.convertValue(field, row.get(field.getField())));
       } else {
         var _ = field.mapping().toExternalValue(row.get(field.getField()));
       }
@@ -265,7 +270,7 @@ public record MappedFragment(
       RowChange change, BsonDocument stored, Predicate<String> refusesNull) {
     BsonDocument assignments = new BsonDocument();
     BsonArray removals = new BsonArray();
-    createValues(change)
+    createValues(change, BsonField::toBsonValue)
         .forEach(
             (path, value) -> {
               if (listSortPaths().contains(path)
@@ -288,15 +293,21 @@ public record MappedFragment(
     return stages;
   }
 
-  BsonDocument createDocument(DocumentId id, Row row) {
-    return createDocument(id, row, _ -> false);
+  /** Throws INVALID_REQUEST if the id, or a value that the upsert sets, cannot be stored. */
+  void checkValues(DocumentId id, RowChange upsert) {
+    var _ = toIdentityValue(id);
+    var _ = createValues(upsert, BsonField::toBsonValue);
   }
 
   /** Returns the row as a new MongoDB document, without the NULLs whose paths are refused. */
-  BsonDocument createDocument(DocumentId id, Row row, Predicate<String> refusesNull) {
+  BsonDocument createDocument(
+      DocumentId id, Row row, Converter converter, Predicate<String> refusesNull) {
     BsonDocument document = new BsonDocument("_id", deriveObjectId(id, row));
-    putValue(document, identity.getPath(), toIdentityValue(id));
-    createValues(new RowChange(getFragment().index(), null, row))
+    putValue(
+        document,
+        identity.getPath(),
+        converter.convertValue(identity, mapping.toExternalId(id).getStoredValue()));
+    createValues(new RowChange(getFragment().index(), null, row), converter)
         .forEach(
             (path, value) -> {
               if (!value.isNull() || !refusesNull.test(path)) {

@@ -97,7 +97,8 @@ final class RowWriter {
       Row after = Objects.requireNonNull(row.after());
       List<BsonDocument> matches = storedByKey.get(getKey(after));
       if (matches.isEmpty()) {
-        BsonDocument document = fragment.createDocument(id, after, refusesNull);
+        BsonDocument document =
+            fragment.createDocument(id, after, BsonField::toBsonValue, refusesNull);
         models.add(new InsertOneModel<>(document));
         writtenIds.add(document.get(SideCollections.ID));
       }

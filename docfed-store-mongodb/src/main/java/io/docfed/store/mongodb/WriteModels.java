@@ -44,11 +44,14 @@ final class WriteModels {
     this.side = side;
   }
 
-  /** Throws INVALID_REQUEST if the document of a written row would exceed its limit. */
+  /** Throws INVALID_REQUEST if a new value cannot be stored, or a row would exceed its limit. */
   void checkRowSizes(List<DocumentChange> changes) {
     for (DocumentChange change : changes) {
       checkJournalSize(change);
       for (RowChange row : change.rows()) {
+        if (row.after() != null) {
+          getFragment(row).checkValues(change.id(), row);
+        }
         int byteCount = measureRow(change, row, row.after());
         if (byteCount <= MAX_ROW_BYTES) {
           continue;
@@ -82,7 +85,9 @@ final class WriteModels {
     return image == null
         ? 0
         : new RawBsonDocument(
-                getFragment(row).createDocument(change.id(), image), new BsonDocumentCodec())
+                getFragment(row)
+                    .createDocument(change.id(), image, BsonField::toAdoptedBsonValue, _ -> false),
+                new BsonDocumentCodec())
             .getByteBuffer()
             .remaining();
   }

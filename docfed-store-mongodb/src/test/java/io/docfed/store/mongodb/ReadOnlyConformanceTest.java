@@ -55,7 +55,10 @@ class ReadOnlyConformanceTest extends ReadOnlyConformanceSuite {
       for (MappedFragment fragment : fragments) {
         List<BsonDocument> rows =
             document.getRows(fragment.getFragment()).reversed().stream()
-                .map(row -> fragment.createDocument(document.id(), row))
+                .map(
+                    row ->
+                        fragment.createDocument(
+                            document.id(), row, BsonField::toBsonValue, _ -> false))
                 .toList();
         if (!nested) {
           byCollection

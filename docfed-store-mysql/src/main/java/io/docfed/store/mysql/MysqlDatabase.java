@@ -19,6 +19,7 @@ import javax.net.ssl.SSLHandshakeException;
 
 /** A live source's {@code store.options}, and the errors that name the source. */
 public record MysqlDatabase(
+    Schema schema,
     Source source,
     Endpoint endpoint,
     boolean readsZeroDatesAsNull,
@@ -56,6 +57,7 @@ public record MysqlDatabase(
       throw options.createError("url", String.valueOf(e.getMessage()));
     }
     return new MysqlDatabase(
+        schema,
         source,
         endpoint,
         options.getBoolean("zero_dates_as_null", false),

@@ -240,6 +240,19 @@ class AmendmentTest {
   }
 
   @Test
+  void refusesAMoveWhoseItemsATriggerWouldAddToTheMovedTotal() throws Exception {
+    openOrders(
+        "CREATE TRIGGER t AFTER INSERT ON items FOR EACH ROW UPDATE orders SET amount = amount + NEW.quantity WHERE id = NEW.id");
+    List<RowChange> inserts =
+        List.of(new RowChange(0, null, Row.of(null, 5L)), new RowChange(1, null, Row.of(1L, 5L)));
+    try (OwnerWriter.Transaction transaction = writer.beginTransaction(DocumentId.of(3))) {
+      transaction.markExistingDocument();
+      assertRefusal(
+          () -> transaction.writeRowsWithEffects(inserts), ErrorCode.INVALID_REQUEST, "twice");
+    }
+  }
+
+  @Test
   void listsWhatADeleteWouldDestroy() throws Exception {
     openOrders(
         """
@@ -270,6 +283,41 @@ class AmendmentTest {
         UPDATE items SET replaces = 1 WHERE number = 1""");
     source.execute("GRANT REFERENCES ON *.* TO " + source.databaseName);
     assertThat(listAffectedData()).contains("rows of items 1", "items.replaces 1");
+  }
+
+  @Test
+  void listsEveryLevelOfACascadeAndTheActionsOfAnUpdate() throws Exception {
+    openOrders(
+        """
+        ALTER TABLE orders ADD UNIQUE (amount);
+        CREATE TABLE quotes (amount bigint, FOREIGN KEY (amount) REFERENCES orders (amount) ON UPDATE SET NULL); INSERT INTO quotes VALUES (10), (10), (20);
+        CREATE TABLE files (number int PRIMARY KEY, id bigint, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE); INSERT INTO files VALUES (7, 1), (8, 2);
+        CREATE TABLE pages (number int, FOREIGN KEY (number) REFERENCES files (number) ON DELETE CASCADE); INSERT INTO pages VALUES (7), (7), (7), (8)""");
+    source.execute("GRANT SELECT, REFERENCES ON *.* TO " + source.databaseName);
+    writer.reset();
+    try (OwnerWriter.Transaction transaction = writer.beginTransaction(ID)) {
+      assertThat(transaction.listAffectedData(new DocumentChange(ID, UPDATE)))
+          .contains(new UnmappedData("quotes", null, UnmappedData.Action.UPDATE, 2));
+    }
+    source.execute("DELETE FROM quotes");
+    assertThat(listAffectedData()).contains("rows of files 1", "rows of pages 3");
+  }
+
+  @Test
+  void triesNoInsertThatWouldAdvanceTheOwnersCounter() throws Exception {
+    openOrders(
+        "ALTER TABLE orders MODIFY id bigint AUTO_INCREMENT; DELETE FROM orders WHERE id = 1");
+    for (long number : new long[] {1, 3, 5_000_000}) {
+      DocumentChange create =
+          new DocumentChange(
+              DocumentId.of(number), List.of(new RowChange(0, null, Row.of(null, 10L))));
+      try (OwnerWriter.Transaction transaction = writer.beginTransaction(create.id())) {
+        assertThat(transaction.listAffectedData(create)).isEmpty();
+        assertThat(transaction.isReversible(create)).isEqualTo(number == 1);
+      }
+    }
+    source.execute("INSERT INTO orders (amount) VALUES (30)");
+    assertThat(source.readMirror()).contains("3|30");
   }
 
   private List<String> listAffectedData() {

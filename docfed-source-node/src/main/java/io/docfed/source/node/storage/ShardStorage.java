@@ -277,7 +277,7 @@ public final class ShardStorage implements AutoCloseable {
     StoredMapping.write(current, schema, shard);
     String importId = formatCopyId(position);
     current.store.discardImport(importId);
-    try (BulkLoad load = OwnIdLoad.begin(current.store, shard, importId)) {
+    try (BulkLoad load = OwnIdLoad.wrapLoad(current.store.beginCopy(importId), shard)) {
       DocumentDecoder decoder = DocumentDecoder.createForCopy(schema, shard.source(), load);
       chunks.forEachRemaining(decoder::readChunk);
       decoder.finish();

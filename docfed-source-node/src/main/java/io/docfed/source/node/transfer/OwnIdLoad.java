@@ -9,7 +9,10 @@ import io.docfed.source.store.Store;
 /** Omits the documents that an ancestor's import, copy or backup has for other shards. */
 public record OwnIdLoad(Shard shard, BulkLoad target) implements BulkLoad {
   public static BulkLoad begin(Store store, Shard shard, String importId) {
-    BulkLoad load = store.beginLoad(importId);
+    return wrapLoad(store.beginLoad(importId), shard);
+  }
+
+  public static BulkLoad wrapLoad(BulkLoad load, Shard shard) {
     return ShardLineage.isRoot(shard.number()) ? load : new OwnIdLoad(shard, load);
   }
 

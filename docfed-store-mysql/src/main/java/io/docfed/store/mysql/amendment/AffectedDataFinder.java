@@ -1,8 +1,10 @@
 package io.docfed.store.mysql.amendment;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +43,48 @@ public final class AffectedDataFinder {
       Pattern.compile("GRANT (ALL PRIVILEGES|[A-Z, ]*\\bREFERENCES\\b[A-Z, ]*) ON \\*\\.\\* .*");
   private static final String REFERENCE_QUERY =
       "SELECT DISTINCT constraint_schema, table_name FROM information_schema.referential_constraints"
-          + " WHERE lower(unique_constraint_schema) = lower(%s) AND lower(referenced_table_name) = lower(%s) AND delete_rule IN ('CASCADE', 'SET NULL')";
+          + " WHERE lower(unique_constraint_schema) = lower(%s) AND lower(referenced_table_name) = lower(%s) AND %s IN ('CASCADE', 'SET NULL')";
   private static final String COUNTER_QUERY =
       "SHOW SESSION STATUS WHERE Variable_name IN ('Handler_update', 'Handler_delete')";
 
   /** The location is the names of the table and the column. */
   private record UnmappedValue(List<String> location, String rowKey, String hash) {}
+
+  /**
+   * Rows that a statement or a cascade deletes or updates.
+   *
+   * @param changedColumnNames empty for a delete
+   * @param path the foreign keys by which the cascade has reached the rows
+   */
+  private record ChangedRows(
+      Table table, String condition, Set<String> changedColumnNames, List<ForeignKey> path) {
+    boolean isDelete() {
+      return changedColumnNames.isEmpty();
+    }
+
+    ForeignKey.Action getAction(ForeignKey key) {
+      if (!key.parentName().toLowerCase().equals(table.name().toLowerCase())) {
+        return ForeignKey.Action.NONE;
+      }
+      if (isDelete()) {
+        return key.deleteAction();
+      }
+      return key.parentColumnNames().stream().anyMatch(this::changesColumn)
+          ? key.updateAction()
+          : ForeignKey.Action.NONE;
+    }
+
+    /** A foreign key can refer only to indexed columns. */
+    boolean mayCascade() {
+      return isDelete()
+          || table.indexes().stream()
+              .anyMatch(index -> index.columnNames().stream().anyMatch(this::changesColumn));
+    }
+
+    private boolean changesColumn(String name) {
+      return changedColumnNames.stream().anyMatch(name::equalsIgnoreCase);
+    }
+  }
 
   private final MysqlConnection connection;
   private final List<WrittenTable> tables;
@@ -84,7 +123,10 @@ public final class AffectedDataFinder {
       Table definition = entry.getKey().definition();
       String rows = "FROM %s WHERE %s".formatted(definition.name(), entry.getValue());
       addColumns(entry.getKey(), rows);
-      addReferringRows(definition, rows);
+      addReferringRows(new ChangedRows(definition, entry.getValue(), Set.of(), List.of()));
+    }
+    for (WrittenTable written : tables) {
+      addUpdateActions(written, change);
     }
     if (!statements.isEmpty()) {
       addTriggerEffects(change, statements);
@@ -122,74 +164,117 @@ public final class AffectedDataFinder {
     }
   }
 
-  private void addReferringRows(Table parent, String rows) throws IOException {
-    TableName parentName = parent.name();
+  private static List<RowChange> listUpdates(MappedTable table, DocumentChange change) {
+    return change.rows().stream()
+        .filter(
+            row ->
+                row.fragmentIndex() == table.getFragmentIndex()
+                    && row.before() != null
+                    && row.after() != null)
+        .toList();
+  }
+
+  private void addUpdateActions(WrittenTable written, DocumentChange change) throws IOException {
+    ImmutableListMultimap<Set<String>, RowChange> updatesByColumns =
+        Multimaps.index(listUpdates(written.table(), change), written::listChangedColumns);
+    for (Set<String> names : Sets.filter(updatesByColumns.keySet(), names -> !names.isEmpty())) {
+      addReferringRows(
+          new ChangedRows(
+              written.table().definition(),
+              written.matchRows(connection, change.id(), updatesByColumns.get(names)),
+              names,
+              List.of()));
+    }
+  }
+
+  private void addReferringRows(ChangedRows parent) throws IOException {
+    if (!parent.mayCascade()) {
+      return;
+    }
+    TableName parentName = parent.table().name();
+    Action action = parent.isDelete() ? Action.DELETE : Action.UPDATE;
     if (!seesAllForeignKeys(connection)) {
-      affected.add(
-          new UnmappedData(
-              "any table that refers to %s (GRANT %s would tell)"
-                  .formatted(parentName.name(), CATALOG_PRIVILEGE),
-              null,
-              Action.DELETE,
-              0));
+      addUnknownRows(
+          "any table that refers to %s (GRANT %s would tell)"
+              .formatted(parentName.name(), CATALOG_PRIVILEGE),
+          action);
       return;
     }
     for (ResultRow row :
         connection.queryRows(
             REFERENCE_QUERY.formatted(
                 SqlText.quoteText(parentName.databaseName()),
-                SqlText.quoteText(parentName.name())))) {
+                SqlText.quoteText(parentName.name()),
+                parent.isDelete() ? "delete_rule" : "update_rule"))) {
       TableName name = new TableName(row.getText(0), row.getText(1));
       try {
-        addChildRows(Table.read(connection, name), parentName, rows);
+        addChildRows(Table.read(connection, name), parent);
       } catch (ServerException e) {
         if (!e.isDenial()) {
           throw e;
         }
-        affected.add(new UnmappedData(name.name(), null, Action.DELETE, 0));
+        addUnknownRows(name.name(), action);
       }
     }
   }
 
-  /** What a foreign key does to mapped values is derived or refused when the change is written. */
-  private static boolean affectsUnmappedData(ForeignKey key, @Nullable MappedTable mappedChild) {
-    return mappedChild == null
-        ? key.deleteAction() != ForeignKey.Action.NONE
-        : key.deleteAction() == ForeignKey.Action.SET_NULL
-            && !key.columnNames().stream()
-                .map(mappedChild.definition()::getColumn)
-                .allMatch(mappedChild.columns()::contains);
+  private void addUnknownRows(String tableName, Action action) {
+    UnmappedData entry = new UnmappedData(tableName, null, action, 0);
+    if (!affected.contains(entry)) {
+      affected.add(entry);
+    }
   }
 
-  private void addChildRows(Table child, TableName parentName, String rows) throws IOException {
+  /** What a foreign key does to mapped values is derived or refused when the change is written. */
+  private static boolean affectsUnmappedData(
+      ForeignKey key, Action action, @Nullable MappedTable mappedChild) {
+    return mappedChild == null
+        || (action != Action.DELETE
+            && !key.columnNames().stream()
+                .map(mappedChild.definition()::getColumn)
+                .allMatch(mappedChild.columns()::contains));
+  }
+
+  /** Follows a cycle of foreign keys only once. */
+  private void addChildRows(Table child, ChangedRows parent) throws IOException {
     MappedTable mappedChild =
         tables.stream()
             .map(WrittenTable::table)
             .filter(table -> table.definition().name().equals(child.name()))
             .findFirst()
             .orElse(null);
-    String deletedChildRows = deleteConditions.getOrDefault(mappedChild, "FALSE");
     for (ForeignKey key : child.foreignKeys()) {
-      if (key.parentName().toLowerCase().equals(parentName.toLowerCase())
-          && affectsUnmappedData(key, mappedChild)) {
-        long rowCount =
-            Long.parseLong(
-                connection.queryText(
-                    "SELECT count(*) FROM %s WHERE NOT (%s) AND (%s) IN (SELECT %s %s)"
-                        .formatted(
-                            child.name(),
-                            deletedChildRows,
-                            SqlText.joinNames(key.columnNames()),
-                            SqlText.joinNames(key.parentColumnNames()),
-                            rows)));
-        if (rowCount > 0) {
-          affected.add(
-              new UnmappedData(
-                  child.name().name(),
-                  null,
-                  key.deleteAction() == ForeignKey.Action.CASCADE ? Action.DELETE : Action.UNLINK,
-                  rowCount));
-        }
+      Action action =
+          switch (parent.getAction(key)) {
+            case NONE -> null;
+            case CASCADE -> parent.isDelete() ? Action.DELETE : Action.UPDATE;
+            case SET_NULL -> parent.isDelete() ? Action.UNLINK : Action.UPDATE;
+          };
+      if (action == null
+          || parent.path().contains(key)
+          || !affectsUnmappedData(key, action, mappedChild)) {
+        continue;
+      }
+      String condition =
+          "NOT (%s) AND (%s) IN (SELECT %s FROM %s WHERE %s)"
+              .formatted(
+                  deleteConditions.getOrDefault(mappedChild, "FALSE"),
+                  SqlText.joinNames(key.columnNames()),
+                  SqlText.joinNames(key.parentColumnNames()),
+                  parent.table().name(),
+                  parent.condition());
+      long rowCount =
+          Long.parseLong(
+              connection.queryText(
+                  "SELECT count(*) FROM %s WHERE %s".formatted(child.name(), condition)));
+      if (rowCount > 0) {
+        affected.add(new UnmappedData(child.name().name(), null, action, rowCount));
+        addReferringRows(
+            new ChangedRows(
+                child,
+                condition,
+                action == Action.DELETE ? Set.of() : Set.copyOf(key.columnNames()),
+                Stream.concat(parent.path().stream(), Stream.of(key)).toList()));
       }
     }
   }
@@ -220,14 +305,7 @@ public final class AffectedDataFinder {
     Set<UnmappedValue> values = new LinkedHashSet<>();
     for (WrittenTable written : tables) {
       MappedTable table = written.table();
-      List<RowChange> updates =
-          change.rows().stream()
-              .filter(
-                  row ->
-                      row.fragmentIndex() == table.getFragmentIndex()
-                          && row.before() != null
-                          && row.after() != null)
-              .toList();
+      List<RowChange> updates = listUpdates(table, change);
       for (Column column : updates.isEmpty() ? List.<Column>of() : listUnmappedColumns(table)) {
         connection.execute(
             "SELECT hex(concat(%1$s)), sha2(%2$s, 256) FROM %3$s WHERE %2$s IS NOT NULL AND %4$s"

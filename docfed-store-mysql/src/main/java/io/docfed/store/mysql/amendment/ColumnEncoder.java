@@ -95,6 +95,7 @@ record ColumnEncoder(FieldMapping mapping, Column column) {
   }
 
   private String formatFloatingPoint(Object storedValue, Object value) {
+    check(!value.equals(-0.0), storedValue, "its column would drop the sign of zero");
     BigDecimal number = parseNumber(storedValue, value);
     double nearest = column.type() == ColumnType.FLOAT ? number.floatValue() : number.doubleValue();
     checkType(

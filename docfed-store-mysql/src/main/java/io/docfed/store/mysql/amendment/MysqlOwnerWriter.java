@@ -315,8 +315,11 @@ public final class MysqlOwnerWriter implements OwnerWriter {
    */
   @Override
   public List<WriteRule> listWriteRules() {
+    // A trigger can read the tables of other sources too.
     List<Field> allFields =
-        database.mappings().stream().flatMap(MysqlOwnerWriter::listFields).toList();
+        database.schema().fragments().stream()
+            .flatMap(fragment -> fragment.fields().stream())
+            .toList();
     return database.mappings().stream()
         .map(
             mapping ->

@@ -56,6 +56,7 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
 
   private @Nullable MysqlConnection connection;
   private RowSelection lockedRows;
+  private boolean isExistingDocument;
 
   /** The connection is in the XA transaction, and goes back to the writer at its end. */
   MysqlTransaction(
@@ -157,6 +158,11 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
     moveRemovals.add(removal);
   }
 
+  @Override
+  public void markExistingDocument() {
+    isExistingDocument = true;
+  }
+
   /**
    * The locks of the moved rows keep further values and referring rows out, but not the rows that a
    * trigger reaches. So those are counted in the real deletes.
@@ -192,7 +198,11 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
                 session, changes.stream().filter(change -> change.after() == null).toList());
             remaining = changes.stream().filter(change -> change.after() != null).toList();
           }
-          MovedHeader moved = MovedHeader.find(tables.getFirst().table().mapping(), remaining);
+          MovedHeader moved =
+              MovedHeader.find(
+                  tables.getFirst().table().mapping(),
+                  remaining,
+                  field -> field.isComputed() || (isExistingDocument && !field.isConstant()));
           if (moved == null) {
             executeWrites(session, remaining);
           } else {
@@ -231,10 +241,26 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
 
   @Override
   public List<UnmappedData> listAffectedData(DocumentChange change) {
+    boolean isReversible = isReversible(change);
     return call(
-        session ->
-            new AffectedDataFinder(session, tables)
-                .listAffectedData(change, listWrites(session, change.rows())));
+        session -> {
+          List<String> statements = listWrites(session, change.rows());
+          return new AffectedDataFinder(session, tables)
+              .listAffectedData(change, isReversible ? statements : List.of());
+        });
+  }
+
+  @Override
+  public boolean isReversible(DocumentChange change) {
+    return call(
+        session -> {
+          for (WrittenTable table : tables) {
+            if (table.mayAdvanceCounter(session, change)) {
+              return false;
+            }
+          }
+          return true;
+        });
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.docfed.store.mysql.amendment;
 import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
+import io.docfed.model.change.DocumentChange;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.change.RowSelection;
@@ -17,14 +18,17 @@ import io.docfed.store.mysql.catalog.Column;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.ResultRow;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,6 +140,48 @@ public record WrittenTable(
       checkNoCascade(deleteCascade);
       return "DELETE FROM %s WHERE %s".formatted(table.definition().name(), condition);
     }
+    String assignments =
+        formatLiterals(connection, id, change).entrySet().stream()
+            .map(entry -> entry.getKey() + " = " + entry.getValue())
+            .collect(Collectors.joining(", "));
+    return isInsert
+        ? "INSERT INTO %s SET %s".formatted(table.definition().name(), assignments)
+        : "UPDATE %s SET %s WHERE %s".formatted(table.definition().name(), assignments, condition);
+  }
+
+  /** Returns whether the change may advance the table's counter, which no rollback resets. */
+  boolean mayAdvanceCounter(MysqlConnection connection, DocumentChange change) throws IOException {
+    Column column =
+        table.columns().stream().filter(Column::isAutoIncrement).findFirst().orElse(null);
+    if (column == null) {
+      return false;
+    }
+    BigDecimal largestValue = BigDecimal.ZERO;
+    for (RowChange row : change.rows()) {
+      String literal =
+          row.fragmentIndex() == table.getFragmentIndex() && row.after() != null
+              ? formatLiterals(connection, change.id(), row).get(column.getSqlName())
+              : null;
+      if (literal != null) {
+        largestValue = largestValue.max(new BigDecimal(literal));
+      }
+    }
+    return largestValue.signum() > 0
+        && connection
+            .queryRows(
+                "SELECT 1 FROM %s WHERE %s >= %s LIMIT 1"
+                    .formatted(
+                        table.definition().name(),
+                        column.getSqlName(),
+                        largestValue.toPlainString()))
+            .isEmpty();
+  }
+
+  /** Returns the literals that an insert or an update sets, by the SQL names of their columns. */
+  private Map<String, String> formatLiterals(
+      MysqlConnection connection, DocumentId id, RowChange change) throws IOException {
+    Row after = Objects.requireNonNull(change.after());
+    boolean isInsert = change.before() == null;
     table.mapping().checkConstants(after);
     Map<String, String> literalsByName = new LinkedHashMap<>();
     if (isInsert) {
@@ -162,13 +208,16 @@ public record WrittenTable(
         literalsByName.putIfAbsent(column.getSqlName(), encoder.formatLiteral(connection, value));
       }
     }
-    String assignments =
-        literalsByName.entrySet().stream()
-            .map(entry -> entry.getKey() + " = " + entry.getValue())
-            .collect(Collectors.joining(", "));
-    return isInsert
-        ? "INSERT INTO %s SET %s".formatted(table.definition().name(), assignments)
-        : "UPDATE %s SET %s WHERE %s".formatted(table.definition().name(), assignments, condition);
+    return literalsByName;
+  }
+
+  /** Returns the names of the columns that an update changes. */
+  Set<String> listChangedColumns(RowChange update) {
+    List<FieldMapping> fields = RowMapper.listColumns(table.mapping());
+    return IntStream.range(1, fields.size())
+        .filter(index -> update.setsField(fields.get(index).getField()))
+        .mapToObj(index -> table.columns().get(index).name())
+        .collect(Collectors.toSet());
   }
 
   private void checkNoCascade(@Nullable String foreignKeyName) {

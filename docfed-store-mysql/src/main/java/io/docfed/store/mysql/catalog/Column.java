@@ -70,6 +70,10 @@ public record Column(
     return isVirtual() || attributes.contains("STORED GENERATED");
   }
 
+  public boolean isAutoIncrement() {
+    return attributes.contains("auto_increment");
+  }
+
   public boolean isSetOnUpdate() {
     return attributes.contains("on update ");
   }

@@ -1,0 +1,13 @@
+# A preview advanced the owner's AUTO_INCREMENT counter
+
+**Found by** a model tester of MySQL.
+
+**How it showed.** After the preview of a create with the id 2,147,483,647, the owner's inserts failed.
+
+**Cause.** A preview runs the real `INSERT`, and InnoDB does not roll its counter back. Only `ALTER TABLE` resets it, which blocks the owner.
+
+**Fix.** A preview does not try a change that sets such a column above its largest value. It still checks the values against their columns, and has `unmapped_data_incomplete`. The node's answer has one more field at its end, which 0.3.0 ignores.
+
+**Cost.** Such a preview shows no refusal by a constraint, and no effect of a trigger. An amendment that aborts after its insert still advances the counter, and any tried insert skips a value of an unmapped one, like the owner's own rollbacks.
+
+**Test.** `AmendmentTest.triesNoInsertThatWouldAdvanceTheOwnersCounter` of the MySQL store. It was not run without the fix.
