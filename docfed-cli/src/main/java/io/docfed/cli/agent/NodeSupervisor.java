@@ -19,6 +19,7 @@ import io.docfed.rpc.Topology;
 import io.docfed.source.wire.DirectorySender;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,6 +61,7 @@ final class NodeSupervisor {
   private final Map<ProcessHandle, Deadline> killTimes = new HashMap<>();
   private final Map<String, Deadline> retirementEnds = new HashMap<>();
   private final LoadingCache<String, Long> bytesByName;
+  private final @Nullable Path initialLauncher = NodeProcesses.resolveLauncher();
   private OutdatedProcesses outdated;
   private Deadline nextReplacementTime = Deadline.afterMillis(0);
 
@@ -210,8 +212,12 @@ final class NodeSupervisor {
     if (!rollout.running()) {
       return;
     }
-    // What an outdated agent starts is outdated too.
+    // What an outdated agent starts is outdated too. A command that is repeated to go back joins
+    // the
+    // running rollout, so only the launcher shows that.
+    Path launcher = NodeProcesses.resolveLauncher();
     if (rollout.number() != outdated.rolloutNumber()
+        || (launcher != null && !launcher.equals(initialLauncher))
         || outdated.contains(ProcessHandle.current())) {
       List<Long> pids =
           Stream.concat(

@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, finds and stops the node processes of one cluster directory. */
 public final class NodeProcesses {
@@ -227,6 +228,16 @@ public final class NodeProcesses {
       }
       startProcess(node, false);
       return true;
+    }
+  }
+
+  /** Returns the file to which this process's launcher now leads, or null if there is none. */
+  public static @Nullable Path resolveLauncher() {
+    String launcher = System.getProperty(LAUNCHER_PROPERTY);
+    try {
+      return launcher == null ? null : Path.of(launcher).toRealPath();
+    } catch (IOException _) {
+      return null;
     }
   }
 
