@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -65,12 +66,14 @@ final class Ledger {
    * Compares entries with the log, which must be read after them.
    *
    * @param attemptReader returns the next attempts from a commit number on
+   * @param hasUnloggedRecords tests whether the ledger has records of amendments that the log lacks
    * @param maxLostCount where the comparison ends. Later attempts are found once those are settled
    */
   Ledger(
       AttemptResolver names,
       List<LedgerEntry> entries,
       LongFunction<List<CommittedAttempt>> attemptReader,
+      BooleanSupplier hasUnloggedRecords,
       int maxLostCount) {
     this.names = names;
     for (LedgerEntry entry : entries) {
@@ -83,7 +86,10 @@ final class Ledger {
     watermark =
         watermarkEntry == null ? Watermark.UNKNOWN : Watermark.parse(watermarkEntry.detail());
     nextWatermark = watermark;
-    hasUnknownWatermark = !watermark.attemptId().isEmpty();
+    // Another history's watermark without an attempt may cover amendments that it has accepted.
+    hasUnknownWatermark =
+        !watermark.attemptId().isEmpty()
+            || (hasWatermark() && !isProven() && hasUnloggedRecords.getAsBoolean());
     for (List<CommittedAttempt> page = attemptReader.apply(watermark.number());
         !page.isEmpty();
         page = attemptReader.apply(page.getLast().firstNumber() + 1)) {
@@ -101,7 +107,7 @@ final class Ledger {
   private void compareAttempt(CommittedAttempt attempt) {
     if (attempt.firstNumber() == watermark.number()
         && (watermark.attemptId().isEmpty() || watermark.attemptId().equals(attempt.attemptId()))) {
-      hasUnknownWatermark = false;
+      hasUnknownWatermark &= watermark.attemptId().isEmpty();
       return;
     }
     LedgerEntry entry = unknownEntries.remove(attempt.attemptId());
@@ -141,8 +147,10 @@ final class Ledger {
     List<String> lines = new ArrayList<>();
     if (hasUnknownWatermark) {
       lines.add(
-          "amendments up to version %d of the history before a restore of the cluster"
-              .formatted(watermark.number()));
+          watermark.attemptId().isEmpty()
+              ? "amendments that were accepted before a restore of the cluster"
+              : "amendments up to version %d of the history before a restore of the cluster"
+                  .formatted(watermark.number()));
     }
     unknownEntries
         .values()

@@ -64,7 +64,11 @@ public final class Reconciler {
 
   private Ledger compareEntries(List<LedgerEntry> entries) {
     return new Ledger(
-        names, entries, history::readAttempts, environment.limits().maxLostAttemptCount());
+        names,
+        entries,
+        history::readAttempts,
+        () -> getRecords().hasUnloggedAmendment(),
+        environment.limits().maxLostAttemptCount());
   }
 
   /** Returns the ledger after a compaction, which gives it a watermark. */

@@ -120,25 +120,36 @@ public final class RecoveryRecords {
   /** Describes the first of the amendments whose ids {@link #commitMissingIds} would commit. */
   List<String> describeUnloggedAmendments() {
     List<String> lines = new ArrayList<>();
+    for (AmendmentRecord amendment : listUnloggedAmendments(MAX_LISTED_COUNT + 1)) {
+      lines.add(
+          lines.size() == MAX_LISTED_COUNT
+              ? "further amendments, which are not listed"
+              : "document %s (amendment \"%s\" by %s), which changed %s"
+                  .formatted(
+                      amendment.documentId(),
+                      amendment.info().amendmentId(),
+                      amendment.info().user(),
+                      String.join(", ", amendment.sourceNames())));
+    }
+    return lines;
+  }
+
+  boolean hasUnloggedAmendment() {
+    return !listUnloggedAmendments(1).isEmpty();
+  }
+
+  private List<AmendmentRecord> listUnloggedAmendments(int maxCount) {
+    List<AmendmentRecord> unlogged = new ArrayList<>();
     AmendmentRecord.scanLedger(
         writer,
         0,
         amendment -> {
           String amendmentId = amendment.info().amendmentId();
           if (environment.log().findAmendment(amendmentId, environment.lifetime()) == null) {
-            lines.add(
-                "document %s (amendment \"%s\" by %s), which changed %s"
-                    .formatted(
-                        amendment.documentId(),
-                        amendmentId,
-                        amendment.info().user(),
-                        String.join(", ", amendment.sourceNames())));
+            unlogged.add(amendment);
           }
-          return lines.size() <= MAX_LISTED_COUNT;
+          return unlogged.size() < maxCount;
         });
-    if (lines.size() > MAX_LISTED_COUNT) {
-      lines.set(MAX_LISTED_COUNT, "further amendments, which are not listed");
-    }
-    return lines;
+    return unlogged;
   }
 }

@@ -236,22 +236,20 @@ class LiveDivergenceTest {
 
   /** Such an amendment began before the last one of the backup, and committed after it. */
   private void addRecordWithAnEarlySnapshot(String amendmentId) throws Exception {
-    LedgerEntry entry =
-        new AmendmentRecord(
-                1,
-                DocumentId.of(4),
-                new AmendmentInfo(
-                    amendmentId,
-                    Hashing.sha256().hashInt(0),
-                    AmendmentInfo.Kind.UPDATE,
-                    "admin",
-                    null),
-                Set.of("office", "shop"))
-            .createLedgerEntry();
+    LedgerEntry entry = createRecord(amendmentId, 1);
     server.execute(
         "postgres",
         "INSERT INTO docfed_shop_ledger VALUES ('%s', '%s')"
             .formatted(entry.name(), entry.detail()));
+  }
+
+  /** Returns a ledger's record of an update of order 4 that has read the snapshot. */
+  static LedgerEntry createRecord(String amendmentId, long snapshot) {
+    AmendmentInfo info =
+        new AmendmentInfo(
+            amendmentId, Hashing.sha256().hashInt(0), AmendmentInfo.Kind.UPDATE, "admin", null);
+    return new AmendmentRecord(snapshot, DocumentId.of(4), info, Set.of("office"))
+        .createLedgerEntry();
   }
 
   /** Returns a name like those of the stopped cluster's amendments. */

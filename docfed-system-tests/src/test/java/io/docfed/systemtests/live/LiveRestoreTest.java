@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.cli.Main;
+import io.docfed.source.capture.LedgerEntry;
 import io.docfed.store.mysql.TestServer;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
@@ -192,6 +193,28 @@ class LiveRestoreTest {
     assertThat(listing.standardOutput()).contains("document 3,").doesNotContain("document 0,");
     assertThat(listing.exitCode()).isEqualTo(1);
     runReconcile("postgres", "--reapply").requireSuccess();
+    assertThat(readCurrentRows()).isEqualTo(amendedRows);
+  }
+
+  /** The ledger is as {@code --keep-newer} has left it under another history of the log. */
+  @Test
+  void divergesFromAmendmentsThatAnotherHistoryHasAccepted() throws Exception {
+    long version = amendStatus(0, "last");
+    String amendedRows = readCurrentRows();
+    LedgerEntry entry = LiveDivergenceTest.createRecord("accepted", version);
+
+    execute(
+        "postgres",
+        """
+        BEGIN; LOCK docfed_postgres_ledger;
+        DELETE FROM docfed_postgres_ledger WHERE name ~ '^[0-9a-f]{16}_.';
+        UPDATE docfed_postgres_ledger SET detail = '%d::cd' WHERE name ~ '^[0-9a-f]+_$';
+        INSERT INTO docfed_postgres_ledger VALUES ('%s', '%s'); COMMIT"""
+            .formatted(version, entry.name(), entry.detail()));
+
+    waitUntilDiverged("postgres", amendedRows);
+    assertThat(runReconcile("postgres").standardOutput()).contains("\"accepted\"");
+    runReconcile("postgres", "--keep-newer").requireSuccess();
     assertThat(readCurrentRows()).isEqualTo(amendedRows);
   }
 
