@@ -11,6 +11,7 @@ import io.docfed.model.io.ByteWriter;
 import io.docfed.model.value.Values;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -117,9 +118,9 @@ final class AlertRecords {
   }
 
   /** Reads all records under an ASCII prefix, as {@link RecordStore#readRange} does. */
-  static SortedMap<String, byte[]> readAll(
+  static Map<String, byte[]> readAll(
       RecordStore records, String prefix, long minCommit, Deadline deadline) {
-    SortedMap<String, byte[]> all = new TreeMap<>();
+    Map<String, byte[]> all = new TreeMap<>();
     readPages(records, prefix, minCommit, deadline, all::putAll);
     return all;
   }
@@ -130,7 +131,7 @@ final class AlertRecords {
       String prefix,
       long minCommit,
       Deadline deadline,
-      Consumer<SortedMap<String, byte[]>> consumer) {
+      Consumer<Map<String, byte[]>> consumer) {
     for (String fromKey = prefix; ; ) {
       SortedMap<String, byte[]> page =
           records.readRange(fromKey, prefix + "~", Integer.MAX_VALUE, minCommit, deadline);
