@@ -190,6 +190,10 @@ class PostgresJdbcTest extends JdbcTestBase {
     assertThat(readColumn(statement.executeQuery(), 1)).containsExactly("3");
     execute("SET TIME ZONE -2");
     assertThat(readColumn(sql)).containsExactly("2026-01-04 06:30:00-02");
+    execute("SET TIME ZONE INTERVAL '+05:45' HOUR TO MINUTE");
+    assertThat(readColumn(sql)).containsExactly("2026-01-04 14:15:00+05:45");
+    execute("SET TIME ZONE INTERVAL '-3' HOUR");
+    assertThat(readColumn(sql)).containsExactly("2026-01-04 05:30:00-03");
     assertFails("SET TIME ZONE 'Nowhere/Else'", "22023", "Nowhere/Else");
   }
 

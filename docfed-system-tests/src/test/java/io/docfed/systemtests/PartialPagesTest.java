@@ -3,8 +3,10 @@ package io.docfed.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.docfed.mediator.access.Principal;
+import io.docfed.mediator.query.QueryRequest;
 import io.docfed.model.DocfedException;
 import io.docfed.systemtests.fixture.InMemoryFederation;
 import io.docfed.systemtests.fixture.InMemoryFederation.CallHook;
@@ -17,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +82,37 @@ class PartialPagesTest {
 
     federation.stoppedSources.clear();
     assertThat(federation.readToEnd(first, USER).rows()).isEqualTo(readFirstPage(sql, 100).rows());
+  }
+
+  @Test
+  void pageThatEndsWithinADocumentOfItemsNeedsNoHeaderSource(@TempDir Path directory)
+      throws IOException {
+    String config =
+        """
+        document: orders
+        identity: {id: BIGINT}
+        fields: {region: VARCHAR}
+        collections: {lines: {number: INTEGER}}
+        sources:
+          headers: {view: "SELECT id, region FROM orders"}
+          shop: {view: "SELECT id, lines FROM orders"}
+        """;
+    List<JsonNode> orders =
+        IntStream.range(0, 4)
+            .mapToObj(
+                id ->
+                    Json.parse(
+                        "{\"id\": %d, \"region\": \"N\", \"lines\": [{\"number\": 1}, {\"number\": 2}, {\"number\": 3}]}"
+                            .formatted(id)))
+            .toList();
+    try (InMemoryFederation items = new InMemoryFederation(config, orders, List.of(), directory)) {
+      items.stoppedSources.add("headers");
+      String sql = "SELECT id, number FROM lines";
+
+      assertThat(items.readAllRows(QueryRequest.of(sql).withPageSize(2), USER))
+          .hasSize(12)
+          .isEqualTo(items.readAllRows(QueryRequest.of(sql), USER));
+    }
   }
 
   @ParameterizedTest

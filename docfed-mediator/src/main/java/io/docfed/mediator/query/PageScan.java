@@ -19,7 +19,6 @@ import io.docfed.model.subquery.Order;
 import io.docfed.planner.logical.Expressions;
 import io.docfed.planner.logical.SelectPlan;
 import java.util.Iterator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the documents of one page, from where the previous page ended. */
@@ -85,16 +84,14 @@ final class PageScan {
     // The previous page may have ended within a document, whose remaining rows come first.
     Projection remainder = skipReturnedItems(scan.projection(), resumeKey);
     Iterator<AssembledDocument> interrupted =
-        retainedDocuments == null
-            ? reader.fetch(List.of(scan.after().id()), remainder, scan.filter())
-            : reader.scan(
-                new Scan(
-                    Expressions.and(scan.filter(), createIdFilter(scan.after().id())),
-                    Order.IDENTITY_DESCENDING,
-                    null,
-                    1,
-                    remainder,
-                    retainedDocuments));
+        reader.scan(
+            new Scan(
+                Expressions.and(scan.filter(), createIdFilter(scan.after().id())),
+                Order.IDENTITY_DESCENDING,
+                null,
+                1,
+                remainder,
+                retainedDocuments));
     return Iterators.concat(
         interrupted,
         Iterators.concat(Iterators.transform(Iterators.singletonIterator(scan), reader::scan)));

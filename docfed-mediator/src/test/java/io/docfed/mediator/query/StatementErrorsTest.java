@@ -68,6 +68,8 @@ class StatementErrorsTest {
         "SELECT (SELECT 1 FROM (SELECT o.lines) l) FROM orders o | collections of two different documents",
         "SELECT * FROM json_each('{}') | the function \"json_each\" in FROM",
         "SELECT * FROM generate_series(1, 3) WITH ORDINALITY | WITH ORDINALITY",
+        "SELECT id FROM orders ORDER BY region FETCH FIRST 3 ROWS WITH TIES | WITH TIES",
+        "SELECT region FROM orders GROUP BY DISTINCT region | GROUP BY DISTINCT",
         "SELECT generate_series(1, 2), generate_series(1, 3) | two set-returning functions",
         "SELECT 1 FROM orders LIMIT random() | random() or a subquery across documents in this position",
         "VALUES (random()) | random() or a subquery across documents in this position",

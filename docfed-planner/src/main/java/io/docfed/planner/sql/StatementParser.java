@@ -162,7 +162,8 @@ final class StatementParser {
       case "UNION", "INTERSECT", "EXCEPT" -> word + " after a parenthesis in a subquery";
       case "FOR" -> "locking clauses (FOR " + next + ")";
       case "EXCLUDE" -> "EXCLUDE in a window frame";
-      case "WITH" -> next.equals("ORDINALITY") ? "WITH ORDINALITY" : null;
+      case "WITH" -> next.matches("ORDINALITY|TIES") ? "WITH " + next : null;
+      case "DISTINCT" -> previous.equals("BY") ? "GROUP BY DISTINCT" : null;
       case "SEARCH", "CYCLE" -> previous.equals(")") ? word + " in WITH RECURSIVE" : null;
       case "[", ":" -> "array slices and arrays of arrays";
       default ->

@@ -155,6 +155,8 @@ final class CommandParser {
       name = SessionSettings.TIME_ZONE;
       if (tokens.accept("local")) {
         return new Command.Assign("SET", name, null, local);
+      } else if (tokens.accept("interval")) {
+        return new Command.Assign("SET", name, parseOffsetInterval(), local);
       }
     } else if (tokens.accept("names")) {
       name = "client_encoding";
@@ -167,6 +169,17 @@ final class CommandParser {
       }
     }
     return new Command.Assign("SET", name, parseSettingValue(), local);
+  }
+
+  /** Returns the zone's name in POSIX notation, whose sign is the opposite of an interval's. */
+  private String parseOffsetInterval() {
+    String offset = tokens.readOptionValue();
+    if (tokens.accept("hour")) {
+      tokens.accept("to", "minute");
+    }
+    return offset.startsWith("-")
+        ? "UTC+" + offset.substring(1)
+        : "UTC-" + offset.substring(offset.startsWith("+") ? 1 : 0);
   }
 
   private Command parseIsolationAssignment(String name, boolean local) {
