@@ -30,7 +30,7 @@ With about 60,000 more lines of code and tests, two runs took 14 min 44 s and 13
 
 ## Intermittent failures
 
-One run of the whole suite beside other builds and clusters, at a load average of 110 to 175, took 28 minutes, and only the last test below failed. Each cause but the last was confirmed by forcing it. No workload, seed or limit changed.
+One run of the whole suite beside other builds and clusters, at a load average of 110 to 175, took 28 minutes, and only `LiveStreamTest` failed. No workload, seed or limit changed.
 
 | Test | Cause | Forced by | Change |
 |---|---|---|---|
@@ -40,3 +40,4 @@ One run of the whole suite beside other builds and clusters, at a load average o
 | `ViewQueryTest`, 1 call instead of 2 | The query's first look at the outdated bounds started their background read, which ended before its second look. The commit had invalidated them | A pause of 300 ms after that start: it failed, and passes after the change | The test holds the background read back |
 | MySQL's `RandomHistoryTest`, lock wait timeout | One thread drove three transactions on interleaved ids, and one waited for another's gap lock | 25 seeds with a lock timeout of 1 s: 1 failed on MySQL and 3 on MariaDB, and none after the change | Each session's ids lie between two permanent rows |
 | MongoDB's `LiveStreamTest`, error 388 | The server refused the test's own write of 16 MB as too large for a cache of 256 MB | Not forced. Seen once, at a load average of 150 | The test server's cache is 1 GB |
+| `RollingRestartTest` and `LogMemberEditTest`, "did not answer before the deadline" | `cluster status`, a new process, gave each node 2 s including the connection, and then called a ready node `recovering` | Not forced. Seen at a load average of 190 | It waits 5 s. The second test asserts on the status that it waited for, and not on another |

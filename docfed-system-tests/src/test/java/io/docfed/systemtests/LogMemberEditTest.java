@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** Faults between an edit of the cluster file's log nodes and the commit of that change. */
@@ -67,15 +68,15 @@ class LogMemberEditTest {
     cluster
         .runCommand("cluster", "start", "commit-log-3", "commit-log-4", "commit-log-5")
         .requireSuccess();
+    AtomicReference<String> detail = new AtomicReference<>();
     Polling.waitUntil(
         "an added node has the answers of the other empty nodes",
         () -> {
           JsonNode status = cluster.fetchStatus().get("commit-log-4");
-          return status.get("state").asText().equals("ready")
-              || status.get("detail").asText().contains("new log");
+          detail.set(status.get("detail").asText());
+          return status.get("state").asText().equals("ready") || detail.get().contains("new log");
         });
-    assertThat(cluster.fetchStatus().get("commit-log-4").get("detail").asText())
-        .contains("it would begin a new log");
+    assertThat(detail.get()).contains("it would begin a new log");
   }
 
   private static void replaceMember(ProcessCluster cluster, int number, int newNumber)

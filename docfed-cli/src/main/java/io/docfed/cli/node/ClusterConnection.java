@@ -30,7 +30,7 @@ public final class ClusterConnection implements AutoCloseable {
   /** The reason in the {@link Readiness} of the commit log's leader. */
   public static final String LEADER_DETAIL = "leader";
 
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_EVENT_LOOPS = 4;
 
   /**
