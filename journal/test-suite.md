@@ -30,7 +30,7 @@ With about 60,000 more lines of code and tests, two runs took 14 min 44 s and 13
 
 ## Intermittent failures
 
-One run of the whole suite beside other builds and clusters, at a load average of 110 to 175, took 28 minutes, and only `LiveStreamTest` failed. No workload, seed or limit changed.
+One run of the whole suite beside other builds and clusters, at a load average of 110 to 175, took 28 minutes, and only `LiveStreamTest` failed. No seed or limit changed. The only changed workload is that of `RandomHistoryTest`, whose ids are no longer interleaved.
 
 | Test | Cause | Forced by | Change |
 |---|---|---|---|
