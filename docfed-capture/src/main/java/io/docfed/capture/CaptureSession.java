@@ -315,6 +315,11 @@ final class CaptureSession implements AutoCloseable {
         batch.truncateFragment(truncate.fragmentIndex());
         attempts.recordTruncation();
         needsTableCheck = true;
+        if (!hasUncheckedTruncation
+            && ledger.hasLedger()
+            && environment.source().hasPreparedWrites()) {
+          reconciler.recordTruncation();
+        }
         hasUncheckedTruncation = true;
       }
       case ChangeEvent.Barrier barrier -> receiveToken(barrier.token());

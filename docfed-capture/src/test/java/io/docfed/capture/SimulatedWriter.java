@@ -20,6 +20,7 @@ import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.capture.TablesIdentity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -150,8 +151,8 @@ final class SimulatedWriter implements OwnerWriter {
   }
 
   @Override
-  public String identifyTables() {
-    return "simulated";
+  public TablesIdentity identifyTables() {
+    return TablesIdentity.of(List.of(), List.of(), List.of());
   }
 
   @Override

@@ -80,22 +80,37 @@ final class LostChange {
   }
 
   /**
-   * Returns whether the database lacks a written row of the mirror, or has a before-image again.
+   * Returns whether the database lacks an effect that the mirror has, or has a before-image again.
    */
   boolean isReverted(Map<RowKey, Row> mirrorRows, Map<RowKey, CapturedRow> databaseRows) {
-    for (Map.Entry<RowKey, RowChange> entry : changesByKey.entrySet()) {
-      RowChange change = entry.getValue();
-      Row mirrorRow = mirrorRows.get(entry.getKey());
-      CapturedRow databaseRow = databaseRows.get(entry.getKey());
-      if (databaseRow == null
-          ? mirrorRow != null && change.after() != null
-          : matchesBeforeImage(change, databaseRow.values())
-              && !matchesBeforeImage(change, mirrorRow)
-              && (mirrorRow != null || change.after() == null)) {
-        return true;
-      }
+    return changesByKey.entrySet().stream()
+        .anyMatch(
+            entry ->
+                isRowReverted(
+                    entry.getValue(),
+                    mirrorRows.get(entry.getKey()),
+                    databaseRows.get(entry.getKey())));
+  }
+
+  private boolean isRowReverted(
+      RowChange change, @Nullable Row mirrorRow, @Nullable CapturedRow databaseRow) {
+    Row after = change.after();
+    if (databaseRow == null) {
+      return after != null && mirrorRow != null;
     }
-    return false;
+    if (after == null || mirrorRow == null) {
+      return after == null
+          && mirrorRow == null
+          && databaseRow.mayMatch(Objects.requireNonNull(findView(change)).selection());
+    }
+    // A dump may have any earlier value, not only the before-image.
+    return listChangedFields(change).stream()
+            .anyMatch(
+                field ->
+                    Objects.equals(after.get(field), mirrorRow.get(field))
+                        && !Objects.equals(after.get(field), databaseRow.values().get(field)))
+        || (matchesBeforeImage(change, databaseRow.values())
+            && !matchesBeforeImage(change, mirrorRow));
   }
 
   /**

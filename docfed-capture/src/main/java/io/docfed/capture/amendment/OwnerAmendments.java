@@ -19,6 +19,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.model.value.Row;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.capture.TablesIdentity;
 import io.docfed.source.wire.OwnerCall;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +50,10 @@ public final class OwnerAmendments implements AutoCloseable {
   /** Why the session of the registry must resynchronize. */
   private record Discontinuity(@Nullable AttemptRegistry registry, String reason) {}
 
+  /** The mapped tables before a barrier of the registry's session. */
+  private record TablesReading(
+      AttemptRegistry registry, TablesIdentity tables, CompletableFuture<Boolean> barrier) {}
+
   /** A prepared attempt. Its future completes when {@link #endPrepare} may be called. */
   public record PendingRelease(
       String attemptId,
@@ -66,6 +72,7 @@ public final class OwnerAmendments implements AutoCloseable {
   private volatile boolean isStreaming;
   private volatile @Nullable Discontinuity discontinuity;
   private long lastCompactionNanos;
+  private @Nullable TablesReading tablesReading;
 
   public OwnerAmendments(CaptureEnvironment environment) {
     this.environment = environment;
@@ -333,7 +340,22 @@ public final class OwnerAmendments implements AutoCloseable {
     if (isStreaming && nanos - lastCompactionNanos >= COMPACTION_INTERVAL.toNanos()) {
       lastCompactionNanos = nanos;
       runOrLog(createReconciler()::compactLedger);
+      runOrLog(this::renewTablesMarker);
     }
+  }
+
+  /** The session has had an interval to notice DDL that its stream lacks. */
+  private void renewTablesMarker() {
+    AttemptRegistry session = requireNonNull(registry);
+    TablesReading earlier = tablesReading;
+    TablesIdentity tables = getWriter().identifyTables();
+    if (earlier != null
+        && earlier.registry().equals(session)
+        && earlier.tables().equals(tables)
+        && earlier.barrier().state() == Future.State.SUCCESS) {
+      createReconciler().getRevertedAttempts().renewMarker(tables);
+    }
+    tablesReading = new TablesReading(session, tables, session.requestBarrier(null));
   }
 
   private void expireAttempts(Duration lockExpiry, Duration decisionTimeout) {

@@ -54,7 +54,7 @@ public final class Reconciler {
     history = new AttemptHistory(environment);
   }
 
-  private RevertedAttempts getRevertedAttempts() {
+  RevertedAttempts getRevertedAttempts() {
     return new RevertedAttempts(environment, writer.get(), names);
   }
 
@@ -117,6 +117,10 @@ public final class Reconciler {
             throw createDivergence(REVERTED_PROBLEM);
           }
         });
+  }
+
+  public void recordTruncation() {
+    tryUseLedger(getRevertedAttempts()::recordTruncation);
   }
 
   private boolean isAmended() {

@@ -18,6 +18,7 @@ import io.docfed.model.value.Row;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.capture.TablesIdentity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ final class RevertedAttempts {
   /** Sorts among the ledger's entries, and is the name of no attempt. */
   private static final String MARKER_PREFIX = "0_tables_";
 
-  /** Equals no result of {@link OwnerWriter#identifyTables}. */
+  /** Every {@link TablesIdentity} replaces it. */
   private static final String TRUNCATED_TABLES = "truncated";
 
   private static final int ATTEMPTS_PER_READ = 64;
@@ -91,7 +92,7 @@ final class RevertedAttempts {
 
   /** Records the present tables in a ledger that names none. */
   void initializeMarker() {
-    Marker marker = readMarker(writer.identifyTables());
+    Marker marker = readMarker(writer.identifyTables().format());
     writeMarker(marker, marker.tablesId(), marker.decidedNumbers());
   }
 
@@ -102,28 +103,43 @@ final class RevertedAttempts {
    * @param isTruncated whether the stream has had a truncation, which need not replace its table
    */
   boolean tryAcceptTables(boolean isTruncated) {
-    String tablesId = writer.identifyTables();
-    Marker marker = readMarker(tablesId);
+    TablesIdentity tables = writer.identifyTables();
+    Marker marker = readMarker(tables.format());
     boolean isAccepted =
-        (!isTruncated && marker.tablesId().equals(tablesId)) || compareRows(marker).isEmpty();
-    if (isAccepted) {
-      writeMarker(marker, tablesId, List.of());
-    } else if (marker.tablesId().equals(tablesId)) {
+        (!isTruncated && !tables.replaces(marker.tablesId())) || compareRows(marker).isEmpty();
+    writeMarker(
+        marker,
+        isAccepted ? tables.format() : TRUNCATED_TABLES,
+        isAccepted ? List.of() : marker.decidedNumbers());
+    return isAccepted;
+  }
+
+  /** Outlasts the session, which later DDL of the same restore may end before its check. */
+  void recordTruncation() {
+    Marker marker = readMarker(TRUNCATED_TABLES);
+    if (!marker.stored().isEmpty()) {
       writeMarker(marker, TRUNCATED_TABLES, marker.decidedNumbers());
     }
-    return isAccepted;
+  }
+
+  /** Records tables up to which a stream has had no discontinuity, as after VACUUM FULL. */
+  void renewMarker(TablesIdentity tables) {
+    Marker marker = readMarker(tables.format());
+    if (!marker.stored().isEmpty() && !marker.tablesId().equals(TRUNCATED_TABLES)) {
+      writeMarker(marker, tables.format(), marker.decidedNumbers());
+    }
   }
 
   /** Returns them in commit order, with the later attempts of their documents. */
   List<CommittedAttempt> listAttempts() {
-    String tablesId = writer.identifyTables();
-    Marker marker = readMarker(tablesId);
-    return marker.tablesId().equals(tablesId) ? List.of() : compareRows(marker);
+    TablesIdentity tables = writer.identifyTables();
+    Marker marker = readMarker(tables.format());
+    return tables.replaces(marker.tablesId()) ? compareRows(marker) : List.of();
   }
 
   /** Keeps the attempts out of {@link #listAttempts}. */
   void recordDecision(List<CommittedAttempt> attempts) {
-    Marker marker = readMarker(writer.identifyTables());
+    Marker marker = readMarker(writer.identifyTables().format());
     writeMarker(
         marker,
         marker.tablesId(),

@@ -69,10 +69,7 @@ public interface OwnerWriter extends AutoCloseable {
   /** Reads the documents' committed rows without locks, also those outside the source's views. */
   void readDocuments(IdList ids, BiConsumer<RowKey, CapturedRow> consumer);
 
-  /**
-   * Returns a text without spaces that changes when a mapped table is dropped and created again.
-   */
-  String identifyTables();
+  TablesIdentity identifyTables();
 
   List<WriteRule> listWriteRules();
 

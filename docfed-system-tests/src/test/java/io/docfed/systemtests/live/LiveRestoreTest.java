@@ -218,6 +218,43 @@ class LiveRestoreTest {
     assertThat(readCurrentRows()).isEqualTo(amendedRows);
   }
 
+  /** The dump has an earlier value than the before-image, and its DDL ends MySQL's session. */
+  @Test
+  void aTruncationOutlastsTheSessionThatHasSeenIt() throws Exception {
+    dumpTables("maria", List.of("orders"));
+    execute("maria", "UPDATE orders SET status = 'packed' WHERE id = 103");
+    amendStatus(103, "paid");
+    String amendedRows = readCurrentRows();
+    cluster.runCommand("cluster", "stop", "maria").requireSuccess();
+    execute(
+        "maria",
+        "TRUNCATE orders; ALTER TABLE orders DISABLE KEYS; INSERT INTO orders (id, region, status) SELECT * FROM dump_orders");
+    cluster.runCommand("cluster", "start", "maria").requireSuccess();
+
+    waitUntilDiverged("maria", amendedRows);
+    assertThat(runReconcile("maria").standardOutput()).contains("document 103,");
+    runReconcile("maria", "--reapply").requireSuccess();
+    assertThat(readCurrentRows()).isEqualTo(amendedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres", "maria"})
+  void anAlteredTableIsNoRestore(String source) throws Exception {
+    int id = source.equals("maria") ? 109 : 9;
+    amendStatus(id, "held");
+    var _ = readCurrentRows();
+    cluster.runCommand("cluster", "stop", source).requireSuccess();
+    execute(
+        source,
+        "ALTER TABLE orders %s; DELETE FROM events WHERE id = %d; DELETE FROM orders WHERE id = %2$d"
+            .formatted(
+                source.equals("maria") ? "ADD note text, FORCE" : "ALTER region TYPE varchar(8)",
+                id));
+    cluster.runCommand("cluster", "start", source).requireSuccess();
+
+    assertThat(readCurrentRows()).doesNotContain("\"id\":" + id + ",");
+  }
+
   @Test
   void createsNoLedgerInADatabaseThatIsBeingRestored() throws Exception {
     amendStatus(3, "held");

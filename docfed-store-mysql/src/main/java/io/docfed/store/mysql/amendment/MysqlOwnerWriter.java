@@ -1,5 +1,6 @@
 package io.docfed.store.mysql.amendment;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.model.Deadline;
@@ -15,6 +16,7 @@ import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
 import io.docfed.source.capture.RowMapper;
 import io.docfed.source.capture.TableReader;
+import io.docfed.source.capture.TablesIdentity;
 import io.docfed.source.capture.WriterPool;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
@@ -22,10 +24,12 @@ import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.MysqlDatabase;
 import io.docfed.store.mysql.Sessions;
 import io.docfed.store.mysql.binlog.XaId;
+import io.docfed.store.mysql.catalog.TableName;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.ServerException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +39,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -337,20 +340,27 @@ public final class MysqlOwnerWriter implements OwnerWriter {
   }
 
   @Override
-  public String identifyTables() {
-    String queries =
-        bindTables().stream()
-            .map(
-                written ->
-                    written
-                        .table()
-                        .definition()
-                        .name()
-                        .formatStatusQuery("coalesce(unix_timestamp(max(create_time)), 0)"))
-            .collect(Collectors.joining("; "));
-    return call(connection -> connection.queryRows(queries)).stream()
-        .map(row -> row.getText(0))
-        .collect(Collectors.joining("/"));
+  public TablesIdentity identifyTables() {
+    List<WrittenTable> bound = bindTables();
+    return call(
+        connection -> {
+          List<String> creationTimes = new ArrayList<>();
+          // Each server of a replication has its own creation times.
+          List<String> definitions = Lists.newArrayList(connection.queryText("SELECT @@server_id"));
+          for (WrittenTable written : bound) {
+            TableName name = written.table().definition().name();
+            creationTimes.add(
+                connection.queryText(
+                    name.formatStatusQuery("coalesce(unix_timestamp(max(create_time)), 0)")));
+            definitions.add(
+                connection
+                    .queryRows("SHOW CREATE TABLE " + name)
+                    .getFirst()
+                    .getText(1)
+                    .replaceFirst(" AUTO_INCREMENT=[0-9]+", ""));
+          }
+          return TablesIdentity.of(List.of(), creationTimes, definitions);
+        });
   }
 
   @Override

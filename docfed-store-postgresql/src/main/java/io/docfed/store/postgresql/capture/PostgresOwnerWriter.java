@@ -16,6 +16,7 @@ import io.docfed.model.schema.Field;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.capture.TablesIdentity;
 import io.docfed.source.capture.WriterPool;
 import io.docfed.store.postgresql.MappedDatabase;
 import io.docfed.store.postgresql.OwnerSequences;
@@ -191,18 +192,27 @@ final class PostgresOwnerWriter implements OwnerWriter {
 
   /** A physical standby or backup has the same files, and a truncation replaces them. */
   @Override
-  public String identifyTables() {
+  public TablesIdentity identifyTables() {
     return call(
         connection -> {
-          List<String> fileNumbers = new ArrayList<>();
+          List<String> objects = new ArrayList<>();
+          List<String> files = new ArrayList<>();
+          List<String> columns = new ArrayList<>();
           for (MappedTable table : bindTables(connection).tables()) {
-            fileNumbers.addAll(
+            Sql relations = table.getCatalog().selectDescendants();
+            objects.addAll(
+                Sql.of("SELECT ({})::oid::text", Sql.bind(table.getSqlName(), "regclass"))
+                    .queryStrings(connection));
+            files.addAll(
+                Sql.of("SELECT concat(pg_relation_filenode(id)) FROM {} ORDER BY 1", relations)
+                    .queryStrings(connection));
+            columns.addAll(
                 Sql.of(
-                        "SELECT concat(pg_relation_filenode(id)) FROM {} ORDER BY 1",
-                        table.getCatalog().selectDescendants())
+                        "SELECT concat_ws(' ', attrelid, attnum, atttypid, atttypmod) FROM {} JOIN pg_attribute ON attrelid = id ORDER BY 1",
+                        relations)
                     .queryStrings(connection));
           }
-          return Hashing.murmur3_128().hashString(fileNumbers.toString(), UTF_8).toString();
+          return TablesIdentity.of(objects, files, columns);
         });
   }
 
