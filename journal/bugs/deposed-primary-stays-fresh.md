@@ -6,7 +6,7 @@
 
 **Cause.** The driver takes the first primary of the list, and the check asked only that one, every 2 s. Its login timeout equalled the connect timeout of one host, and its failure ended the session.
 
-**Fix.** `PrimaryProbe` asks all hosts concurrently, off the capture thread. A barrier carries the time before the last round that found only the stream's server. Another primary ends the session, and none starts while there are two. An inconclusive round only withholds that time. A read-only source with several hosts runs a round for each second in which it is read. The login timeout grows with the hosts.
+**Fix.** `PrimaryProbe` asks all hosts concurrently, off the capture thread. A barrier carries the time before the last round that found only the stream's server. Another primary ends the session, and none starts while there are two. An inconclusive round only withholds that time. A read-only source with several hosts runs a round for each second in which it is read, also with `targetServerType=primary`, which a tester found missing. The login timeout grows with the hosts.
 
 | Option | Verdict |
 |---|---|

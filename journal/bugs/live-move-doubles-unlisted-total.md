@@ -6,10 +6,10 @@
 
 **Cause.** Only the fields of `computed_fields` were reset for a move, and a live source needs no such list.
 
-**Fix.** `DerivedValues` finds the other fields that the items' triggers change, and tries the write with those at zero. If the items then add up to the requested value, it starts from zero. A trigger that replaces the value needs nothing. Any other move is refused, because the store cannot tell an opening balance from an item that the same amendment edits. Writing the value back afterwards was rejected for that reason.
+**Fix.** `DerivedValues` finds the other fields that the items' triggers change, and tries the write with those at zero. If the items then add up to the requested value, it starts from zero. A trigger that leaves its own result unchanged replaces the value, and needs nothing. The first version instead compared the two trials, which a tester broke with an array, for which it had no zero. Any other move is refused, because the store cannot tell an opening balance from an item that the same amendment edits. Writing the value back afterwards was rejected for that reason.
 
-**Cost.** Up to two more rolled-back writes for a header that is inserted with items and triggers. A preview does not know that it is a move, so it shows the added total where the amendment is refused.
+**Cost.** Up to three more rolled-back writes for a header that is inserted with items and triggers. A preview does not know that it is a move, so it shows the added total where the amendment is refused.
 
-**Test.** `LiveExactValueTest.aMoveCountsEachItemOnceOrIsRefused`, which failed before.
+**Test.** `LiveExactValueTest.aMoveCountsEachItemOnceOrIsRefused`, and `aMoveAccumulatesNoValueOfAnotherType`. The first failed before, and the tester's script showed the second case.
 
 **MySQL.** A model tester of that fix showed the same there. A move is now refused if its items' triggers change any moved value of the header, listed or not. Test: `AmendmentTest.refusesAMoveWhoseItemsATriggerWouldAddToTheMovedTotal` of the MySQL store. It was not run without the fix.

@@ -69,7 +69,7 @@ final class Database implements AutoCloseable {
     watchdog = new Watchdog(settings.endpoint());
     // A managed database changes only through its node, which notices a copy that lacks commits.
     standbyGuard =
-        settings.getSource().readOnly() && settings.endpoint().needsPrimary()
+        settings.getSource().readOnly() && settings.endpoint().selectsPrimary()
             ? new StandbyGuard(settings)
             : null;
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.docfed.model.DocfedException;
 import io.docfed.model.change.RowChange;
 import io.docfed.model.id.DocumentId;
+import io.docfed.model.schema.DataType;
 import io.docfed.model.schema.Field;
 import io.docfed.model.value.Row;
 import io.docfed.model.value.ValueParser;
@@ -15,6 +16,7 @@ import io.docfed.store.postgresql.table.MappedTable;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -85,29 +87,44 @@ public final class DerivedValues {
     }
     Row asRequested = requireNonNull(trial.afterItems());
     MovedHeader zeroed = moved;
+    MovedHeader repeated = moved;
     for (Field field : derivedFields) {
-      if (field.type().isNumeric()) {
-        zeroed = zeroed.withValue(field, ValueParser.parse(field.name(), field.type(), "0"));
-      } else if (field.type().isText()) {
-        zeroed = zeroed.withValue(field, "");
-      }
+      zeroed = zeroed.withValue(field, getZero(field, moved.getValues().get(field)));
+      repeated = repeated.withValue(field, asRequested.get(field));
     }
     Row fromZero = tryWriteIfValid(zeroed);
+    List<Field> otherFields = new ArrayList<>();
     for (Field field : derivedFields) {
-      // A trigger that replaces the value gives the same result from any start.
-      boolean isReplaced =
-          fromZero == null
-              ? !field.type().isNumeric()
-              : Objects.equals(fromZero.get(field), asRequested.get(field));
       if (fromZero != null && Objects.equals(fromZero.get(field), moved.getValues().get(field))) {
         moved = moved.withValue(field, zeroed.getValues().get(field));
-      } else if (isMove && !isReplaced) {
-        throw refusalFactory.apply(
-            "the triggers of the moved items would change %s again, and do not produce its value from zero; list it under computed_fields"
-                .formatted(field));
+      } else {
+        otherFields.add(field);
+      }
+    }
+    if (isMove && !otherFields.isEmpty()) {
+      // A trigger that replaces a value leaves its own result as it is.
+      Row fromResult = tryWriteIfValid(repeated);
+      for (Field field : otherFields) {
+        if (fromResult == null || !Objects.equals(fromResult.get(field), asRequested.get(field))) {
+          throw refusalFactory.apply(
+              "the triggers of the moved items would change %s again, and do not produce its value from zero; list it under computed_fields"
+                  .formatted(field));
+        }
       }
     }
     return moved.listChanges();
+  }
+
+  /** Returns the stored value to which nothing has been added, or value if its type has none. */
+  private static @Nullable Object getZero(Field field, @Nullable Object value) {
+    DataType type = field.type();
+    if (type.isNumeric()) {
+      return ValueParser.parse(field.name(), type, "0");
+    }
+    if (type.isStructured()) {
+      return String.valueOf(value).startsWith("[") ? "[]" : "{}";
+    }
+    return type.isText() ? "" : value;
   }
 
   /** Returns the stored header, or null if a constraint or a column refuses the initial values. */

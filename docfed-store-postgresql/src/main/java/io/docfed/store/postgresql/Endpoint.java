@@ -75,14 +75,23 @@ public record Endpoint(String url, @Nullable String user, @Nullable String passw
     return url.replaceAll("(?<=[?&])sslfactory=", FilteredTlsSocketFactory.DELEGATE_PROPERTY + "=");
   }
 
-  /** Returns whether the URL says which kind of server to use. */
-  boolean hasTargetServerType() {
-    return parseUrl().containsKey("targetServerType");
+  /** Returns whether the URL accepts the outdated answers of a standby. */
+  boolean allowsStandby() {
+    return !getTargetServerType().matches("primary|master");
+  }
+
+  /** Returns whether the URL means the primary among several hosts, while there is one. */
+  boolean selectsPrimary() {
+    return listHosts().size() > 1 && getTargetServerType().matches("primary|master|preferPrimary");
+  }
+
+  private String getTargetServerType() {
+    return parseUrl().getProperty("targetServerType", "primary");
   }
 
   /** Of several hosts the driver would take any, and stay on a standby after an outage. */
-  boolean needsPrimary() {
-    return !hasTargetServerType() && listHosts().size() > 1;
+  private boolean needsPrimary() {
+    return !parseUrl().containsKey("targetServerType") && listHosts().size() > 1;
   }
 
   /** Returns each host as the URL spells it, with its port. */
@@ -102,7 +111,7 @@ public record Endpoint(String url, @Nullable String user, @Nullable String passw
    * by default, for which the driver would take the primary for a standby.
    */
   Endpoint withReadOnlyRole() {
-    if (!needsPrimary() || parseUrl().containsKey("options")) {
+    if (!selectsPrimary() || parseUrl().containsKey("options")) {
       return this;
     }
     String parameter = "options=--default_transaction_read_only%3Doff";

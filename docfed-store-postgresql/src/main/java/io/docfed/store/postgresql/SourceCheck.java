@@ -51,12 +51,12 @@ final class SourceCheck {
     if (isManaged) {
       report.tryStep(managedCheck::checkDatabase);
     } else if (StandbyGuard.isStandby(connection)) {
-      if (!settings.endpoint().hasTargetServerType()) {
+      if (!settings.endpoint().allowsStandby()) {
         throw settings.createError(StandbyGuard.PROBLEM);
       }
       report.addWarning(
           "the database is a standby, so answers can lack the primary's latest commits");
-    } else if (settings.endpoint().needsPrimary()) {
+    } else if (settings.endpoint().selectsPrimary()) {
       new StandbyGuard(settings).checkSinglePrimary();
     }
     List<MappedTable> tables = new ArrayList<>();

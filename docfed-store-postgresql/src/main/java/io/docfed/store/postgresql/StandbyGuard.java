@@ -31,7 +31,7 @@ final class StandbyGuard {
 
   /** Returns the statement, possibly empty, that refuses a new session on such a standby. */
   static String formatSessionCheck(Endpoint endpoint) {
-    return endpoint.hasTargetServerType()
+    return endpoint.allowsStandby()
         ? ""
         : "DO $$ BEGIN IF pg_is_in_recovery() THEN RAISE EXCEPTION '%s'; END IF; END $$"
             .formatted(PROBLEM);

@@ -116,10 +116,13 @@ class StandbyTest extends ReadOnlyFixture {
 
   @Test
   void refusesTwoPrimariesButNotTwoAddressesOfOne() throws Exception {
-    assertFails(
-        () -> readValues(formatOptions("", SECOND_SERVER, SERVER)),
-        ErrorCode.SOURCE_UNREACHABLE,
-        "are all primaries");
+    for (String parameters :
+        List.of("", "?targetServerType=primary", "?targetServerType=preferPrimary")) {
+      assertFails(
+          () -> readValues(formatOptions(parameters, SECOND_SERVER, SERVER)),
+          ErrorCode.SOURCE_UNREACHABLE,
+          "are all primaries");
+    }
     assertThat(readValues(formatOptions("", SERVER, SERVER))).containsExactly("current");
   }
 

@@ -21,7 +21,8 @@ class LiveExactValueTest {
       document: orders
       identity: {id: BIGINT}
       fields: {region: VARCHAR, total: BIGINT, amount: "VARCHAR?", opens: "VARCHAR?", code: "VARCHAR?", scan: "VARCHAR?",
-        due: "VARCHAR?", form: "VARCHAR?", rates: "VARCHAR[]?", flags: "VARCHAR[]?"}
+        due: "VARCHAR?", form: "VARCHAR?", rates: "VARCHAR[]?", flags: "VARCHAR[]?",
+        prices: "BIGINT[]?", ends: "DATE?"}
       collections: {items: {n: INTEGER, price: BIGINT}}
       sources:
         office: {view: "SELECT *, items FROM orders WHERE region = 'office'"}
@@ -37,10 +38,12 @@ class LiveExactValueTest {
       ALTER DATABASE shop SET TimeZone = 'Europe/Amsterdam';
       ALTER DATABASE shop SET DateStyle = 'German';
       CREATE TABLE orders (id bigserial PRIMARY KEY, region text NOT NULL, total bigint NOT NULL, amount numeric(30, 2), opens time(0),
-        code name, scan bytea, due timestamptz, form xml, rates numeric(5, 1)[], flags boolean[], zone text);
+        code name, scan bytea, due timestamptz, form xml, rates numeric(5, 1)[], flags boolean[], zone text,
+        prices bigint[], ends date);
       CREATE TABLE items (id bigint, n int, price bigint NOT NULL, PRIMARY KEY (id, n));
       CREATE FUNCTION add_price() RETURNS trigger LANGUAGE plpgsql AS
-        'BEGIN UPDATE orders SET total = total + NEW.price WHERE id = NEW.id; RETURN NULL; END';
+        'BEGIN UPDATE orders SET total = total + NEW.price, prices = CASE WHEN prices IS NOT NULL THEN prices || NEW.price END,
+          ends = ends + 1 WHERE id = NEW.id; RETURN NULL; END';
       CREATE TRIGGER add_price AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION add_price();
       CREATE FUNCTION set_zone() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.zone := current_setting('TimeZone'); RETURN NEW; END$$;
       CREATE TRIGGER set_zone BEFORE UPDATE OF due ON orders FOR EACH ROW EXECUTE FUNCTION set_zone();
@@ -113,6 +116,23 @@ class LiveExactValueTest {
                 .queryCurrent("SELECT total FROM orders WHERE id BETWEEN 11 AND 13 ORDER BY id")
                 .getColumn("total"))
         .containsExactly("30", "35", "130");
+  }
+
+  @Test
+  void aMoveAccumulatesNoValueOfAnotherType() {
+    String creation =
+        "'create': {'region': 'office', 'total': 30, %s, 'items': [{'n': 1, 'price': 30}]}";
+    amendOrder(21, creation.formatted("'prices': [30]")).requireSuccess();
+    amendOrder(21, "'set': {'region': 'shop'}").requireSuccess();
+    assertThat(
+            cluster
+                .queryCurrent("SELECT prices FROM orders WHERE id = 21")
+                .requireSuccess()
+                .at("/rows/0/prices"))
+        .hasToString("[30]");
+    amendOrder(22, creation.formatted("'ends': '2026-01-02'")).requireSuccess();
+    assertThat(amendOrder(22, "'set': {'region': 'shop'}").requireError(400, "INVALID_REQUEST"))
+        .contains("ends");
   }
 
   @Test
