@@ -12,8 +12,8 @@
 |---|---|
 | Follow the primary with the later timeline | A standby that is promoted for a drill would replace the real database |
 | Stop while a host is unreachable | A standby's outage would stop the source. It cannot be told from a partition behind which the standby was promoted, so only the owner's fencing covers that |
-| Keep the probes' connections open | Misses a changed name or proxy |
+| Keep the probes' connections open | Misses a changed name or proxy. Only the last one to a standby is kept, for a round in which it admits no new one: a tester had made the source stale by filling its `max_connections` |
 
-**Cost.** Four connections a second to each host, instead of one in two seconds. A source stops while its URL has two primaries, also if it follows the right one, and grows stale while a running host refuses the login. A host that dies delays freshness once, by up to 4 s.
+**Cost.** Four connections a second to each host, instead of one in two seconds. A source stops while its URL has two primaries, also if it follows the right one, and grows stale while a running host refuses the login and has no kept connection. Only the node's log then names that host. A host that dies delays freshness once, by up to 4 s.
 
 **Tests.** `DeposedPrimaryTest` of the system tests, and `StandbyTest.refusesTwoPrimariesButNotTwoAddressesOfOne` and `connectsToThePrimaryAfterAHostThatNeverAnswers`. All failed before.

@@ -62,6 +62,11 @@ public final class PrimaryProbe {
 
     volatile CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(true);
 
+    /** The last connection to a standby, which still answers if the server admits no new one. */
+    private volatile @Nullable Connection spare;
+
+    volatile boolean keepsSpare;
+
     Host(String name, Endpoint endpoint) {
       this.name = name;
       this.endpoint = endpoint;
@@ -79,15 +84,56 @@ public final class PrimaryProbe {
       properties.setProperty("connectTimeout", "2");
       properties.setProperty("socketTimeout", "4");
       long startNanos = System.nanoTime();
-      try (Connection connection =
-          DriverManager.getConnection(endpoint.getDriverUrl(), properties)) {
-        Answer answer = new Answer(name, readServerId(connection), null);
+      Connection connection = null;
+      try {
+        connection = DriverManager.getConnection(endpoint.getDriverUrl(), properties);
+        String serverId = readServerId(connection);
         isSilent = false;
-        return answer;
+        if (serverId == null) {
+          connection = exchangeSpare(connection);
+        }
+        return new Answer(name, serverId, null);
       } catch (SQLException e) {
         Answer answer = new Answer(name, null, e);
         isSilent = !answer.isRoleUnknown() && System.nanoTime() - startNanos > SILENCE_NANOS;
-        return answer;
+        return answer.isRoleUnknown() ? querySpare(answer) : answer;
+      } finally {
+        closeConnection(connection);
+      }
+    }
+
+    /** Returns the connection that the caller must close. */
+    private synchronized @Nullable Connection exchangeSpare(Connection connection) {
+      if (!keepsSpare) {
+        return connection;
+      }
+      Connection earlier = spare;
+      spare = connection;
+      return earlier;
+    }
+
+    private Answer querySpare(Answer failure) {
+      Connection connection = spare;
+      try {
+        return connection == null ? failure : new Answer(name, readServerId(connection), null);
+      } catch (SQLException _) {
+        return failure;
+      }
+    }
+
+    synchronized void releaseSpare() {
+      keepsSpare = false;
+      closeConnection(spare);
+      spare = null;
+    }
+
+    private static void closeConnection(@Nullable Connection connection) {
+      try {
+        if (connection != null) {
+          connection.close();
+        }
+      } catch (SQLException _) {
+        // The driver has closed the socket all the same.
       }
     }
   }
@@ -97,6 +143,15 @@ public final class PrimaryProbe {
   PrimaryProbe(Endpoint endpoint) {
     hosts =
         endpoint.listHosts().stream().map(name -> new Host(name, endpoint.withHost(name))).toList();
+  }
+
+  /** Makes later rounds keep a connection to each standby, until {@link #releaseConnections}. */
+  public void keepConnections() {
+    hosts.forEach(host -> host.keepsSpare = true);
+  }
+
+  public void releaseConnections() {
+    hosts.forEach(Host::releaseSpare);
   }
 
   /** Returns null for a standby. */

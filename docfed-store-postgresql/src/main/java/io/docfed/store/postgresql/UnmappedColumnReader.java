@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the unmapped columns of some rows of one table, for {@link AffectedDataFinder}. */
@@ -85,10 +86,22 @@ final class UnmappedColumnReader {
   List<UnmappedData> listUpdated(Sql condition, Table<UnmappedColumn, String, Long> earlier)
       throws SQLException {
     Table<UnmappedColumn, String, Long> current = hashValues(condition);
+    // The write itself refuses a delete of a mapped row that its change does not name.
+    Set<String> remainingKeys =
+        earlier.isEmpty()
+            ? Set.of()
+            : Set.copyOf(
+                Sql.of(
+                        "SELECT ({})::text FROM {} t WHERE {}",
+                        table.listKeyColumns().getLast().getValue("t"),
+                        table.getSqlName(),
+                        condition)
+                    .queryStrings(connection));
     List<UnmappedData> updated = new ArrayList<>();
     for (UnmappedColumn column : columns) {
       long rowCount =
           earlier.row(column).entrySet().stream()
+              .filter(hash -> remainingKeys.contains(hash.getKey()))
               .filter(hash -> !hash.getValue().equals(current.get(column, hash.getKey())))
               .count();
       if (rowCount > 0) {

@@ -6,6 +6,7 @@ import io.docfed.store.postgresql.LocalPostgres;
 import io.docfed.systemtests.fixture.LocalFederation;
 import io.docfed.systemtests.fixture.Polling;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** A failover in which the old primary keeps answering. */
@@ -38,6 +39,18 @@ class DeposedPrimaryTest extends LiveSourceFixture {
 
       try (LocalFederation federation = startFederation()) {
         assertThat(queryValues(federation, QUERY)).containsExactly("open");
+
+        // A standby that admits no new connection must not make the source stale.
+        Path rules = standby.getDataDirectory().resolve("pg_hba.conf");
+        String originalRules = Files.readString(rules);
+        Files.writeString(rules, "host all reader 127.0.0.1/32 reject\n" + originalRules);
+        standby.execute("postgres", "SELECT pg_reload_conf()");
+        for (int i = 0; i < 3; i++) {
+          assertThat(queryValues(federation, QUERY)).containsExactly("open");
+        }
+        Files.writeString(rules, originalRules);
+        standby.execute("postgres", "SELECT pg_reload_conf()");
+
         standby.execute("postgres", "SELECT pg_promote()");
         standby.execute("postgres", "UPDATE orders SET v = 'paid'");
         LiveCluster cluster = new LiveCluster(databases, federation);

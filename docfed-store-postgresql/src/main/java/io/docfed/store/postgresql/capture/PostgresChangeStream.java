@@ -269,6 +269,7 @@ final class PostgresChangeStream implements ChangeStream {
 
   @Override
   public void close() {
+    primaryCheck.releaseConnections();
     scan.close();
     reader.close();
     control.close();

@@ -42,6 +42,7 @@ final class PrimaryCheck {
 
   /** Implements {@link io.docfed.source.capture.ChangeStream#verifyPrimary}. */
   CompletableFuture<Boolean> startCheck() {
+    probe.keepConnections();
     return probe
         .startRound()
         .thenApply(
@@ -53,6 +54,10 @@ final class PrimaryCheck {
               lastProblem = problem;
               return problem == null;
             });
+  }
+
+  void releaseConnections() {
+    probe.releaseConnections();
   }
 
   /** Returns why the result proves nothing, or null. Throws if it shows another primary. */
