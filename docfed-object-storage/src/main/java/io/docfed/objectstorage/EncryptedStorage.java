@@ -20,9 +20,9 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encrypts each object with Tink's streaming AES-256-GCM-HKDF. The associated data are a random id
- * of the storage and the object's name, so an object decrypts only where it was written. Names and
- * sizes are not hidden.
+ * Encrypts each object with Tink's streaming AES-256-GCM-HKDF. The associated data are an id of the
+ * storage and the object's name, so an object decrypts only where it was written. Names and sizes
+ * are not hidden.
  */
 public final class EncryptedStorage implements ObjectStorage {
   /** Holds the id, encrypted without one. It marks the storage as encrypted, and tests the key. */
@@ -55,8 +55,14 @@ public final class EncryptedStorage implements ObjectStorage {
    */
   public static ObjectStorage initialize(ObjectStorage storage, @Nullable Path keyFile)
       throws IOException {
+    return initialize(storage, keyFile, UUID.randomUUID().toString());
+  }
+
+  /** Like {@link #initialize(ObjectStorage, Path)}, for writers that all pass the same id. */
+  public static ObjectStorage initialize(ObjectStorage storage, @Nullable Path keyFile, String id)
+      throws IOException {
     if (keyFile != null) {
-      createIdObject(storage, createCipher(keyFile)).writeString(UUID.randomUUID().toString());
+      createIdObject(storage, createCipher(keyFile)).writeString(id);
     }
     return open(storage, keyFile);
   }

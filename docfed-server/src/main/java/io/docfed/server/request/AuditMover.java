@@ -75,10 +75,11 @@ public final class AuditMover implements AutoCloseable {
     }
     try (ObjectStorage root = settings.openStorage()) {
       ObjectStorage own = root.resolveDirectory(nodeName);
+      // Another cluster's mediator of this name may initialize it concurrently.
       ObjectStorage storage =
           own.listNames("").stream().noneMatch(AuditMover::isAuditFile)
                   && !own.containsObject(EncryptedStorage.ID_NAME)
-              ? EncryptedStorage.initialize(own, settings.keyFile())
+              ? EncryptedStorage.initialize(own, settings.keyFile(), "audit/" + nodeName)
               : EncryptedStorage.open(own, settings.keyFile());
       for (Path file : files) {
         moveFile(file, storage);

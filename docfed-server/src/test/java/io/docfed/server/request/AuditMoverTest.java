@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.docfed.objectstorage.EncryptedStorage;
 import io.docfed.objectstorage.StorageSettings;
 import io.docfed.storage.DirectoryStorage;
 import io.docfed.storage.ObjectStorage;
+import io.docfed.storage.StoredObject;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +38,29 @@ class AuditMoverTest {
 
     assertThatThrownBy(() -> AuditMover.moveFile(file, damaging)).hasMessageContaining("differs");
     assertThat(file).hasContent("records");
+  }
+
+  @Test
+  void fileStaysReadableAfterAnotherClusterHasInitializedTheStorageToo() throws IOException {
+    Path keyFile = Files.write(root.resolve("key"), Base64.getEncoder().encode(new byte[32]));
+    for (String name : List.of("first", "second")) {
+      Files.writeString(root.resolve(NAME), name);
+      StorageSettings settings =
+          new StorageSettings(root.resolve(name).toString(), null, null, null, keyFile);
+      try (AuditMover mover = new AuditMover(root, settings, "node")) {
+        mover.moveFiles();
+      }
+    }
+    Path idName = Path.of("node", EncryptedStorage.ID_NAME);
+    Files.copy(
+        root.resolve("second").resolve(idName),
+        root.resolve("first").resolve(idName),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    ObjectStorage storage =
+        EncryptedStorage.open(new DirectoryStorage(root.resolve("first/node")), keyFile);
+    assertThat(new StoredObject(storage, storage.listNames("").getFirst()).readString())
+        .isEqualTo("first");
   }
 
   @Test
