@@ -8,6 +8,6 @@
 
 **Fix.** The command reads `covered-until` before each increment, and copies the lost commits again. It also records its reach in its cluster directory (`CoverageRecord`), where `restore --all` and `recover` refuse less. A restore prints the time up to which it is complete.
 
-**Test.** `BackupTest.storageThatHasLostItsLastIncrementsIsFilledAgainOrRefused`.
+**Test.** `BackupTest.storageThatHasLostItsLastIncrementsIsFilledAgainOrRefused`. It failed without the fix, before its assertion on the refusal.
 
 **Remains.** If that directory is lost too, no check is possible: the rolled-back storage equals that of a cluster that was lost earlier, and the restore has no other input.

@@ -8,7 +8,7 @@
 
 **Fix.** [Increments hold every commit](../backup-storage.md#increments-hold-every-commit). The command reports its reach and any gap to the log (`BackupStatus`), for `cluster status` and the metrics.
 
-**Test.** `IncrementGapTest`, in which every further full backup fails, and `BackupUnderLoadTest`.
+**Test.** `IncrementGapTest`, in which every further full backup fails, and `BackupUnderLoadTest`. Both failed without the fix.
 
 **Cost.** While the command runs, the log keeps every file import. The command writes one record every 10 s, and each import reads it. A restore always opens the log's copy once more.
 

@@ -8,4 +8,4 @@
 
 **Fix.** `restore --all` and `recover` check and mark them before they open the backup.
 
-**Test.** `BackupTest.incrementalBackupRestoresToASnapshotATimeOrItsEnd`.
+**Test.** `BackupTest.incrementalBackupRestoresToASnapshotATimeOrItsEnd`. It failed without the fix.

@@ -8,6 +8,6 @@
 
 **Fix.** The record has all of the shard's documents, after the fields that format 3 reads. The survey merges the databases' records, and one commit lists all documents. Records of format 3 still have only one.
 
-**Test.** `RecoveryTest.listsATransactionInTheHistoryOfEachOfItsDocuments`.
+**Test.** `RecoveryTest.listsATransactionInTheHistoryOfEachOfItsDocuments`. It failed without the fix.
 
 **Cost.** The survey keeps the later amendments of several shards in memory.

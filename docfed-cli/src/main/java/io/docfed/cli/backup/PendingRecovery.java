@@ -1,5 +1,6 @@
 package io.docfed.cli.backup;
 
+import com.google.common.collect.Lists;
 import io.docfed.cli.cluster.LocalCluster;
 import io.docfed.cli.io.CommandException;
 import io.docfed.cli.io.Progress;
@@ -94,6 +95,7 @@ final class PendingRecovery {
     if (!cluster.getConfig().federation().listLiveSources().isEmpty()) {
       recoverLiveSources(progress);
     }
+    waitForOtherDatabases(progress);
     cluster.getProcesses().startNodes(cluster.getLocalNodes(), false);
     List<NodeConfig> awaitedNodes = new ArrayList<>(cluster.getLocalNodes());
     for (NodeConfig node : listNodes(Step.START_WITHOUT_WAIT)) {
@@ -102,6 +104,11 @@ final class PendingRecovery {
       awaitedNodes.remove(node);
     }
     cluster.waitUntilReady(awaitedNodes, progress);
+    // An agent starts every node of its machine, so it comes last.
+    NodeConfig agent = cluster.getDirectory().findAgent(cluster.getConfig());
+    if (agent != null) {
+      cluster.startNodes(List.of(agent));
+    }
     for (NodeConfig node : nodes) {
       Files.delete(getStepFile(node));
     }
@@ -110,6 +117,39 @@ final class PendingRecovery {
       Files.delete(getAmendmentFile());
     }
     progress.finish(awaitedNodes.size() + " nodes ready");
+  }
+
+  /**
+   * A kept database's node starts once its amendments' ids are in the log. Before that, a mediator
+   * would report them as aborted.
+   */
+  private void waitForOtherDatabases(Progress progress) throws IOException, InterruptedException {
+    ClusterConfig config = cluster.getConfig();
+    List<NodeConfig> otherNodes =
+        config.federation().getShards().stream()
+            .filter(shard -> shard.source().isManaged() && shard.source().hasOwnerRows())
+            .map(
+                shard ->
+                    config
+                        .getTopology()
+                        .getReplicas(shard.source().name(), shard.number())
+                        .getFirst())
+            .map(node -> config.getNode(node.name()))
+            .filter(node -> !nodes.contains(node))
+            .toList();
+    if (!otherNodes.isEmpty()) {
+      cluster
+          .getProcesses()
+          .startNodes(
+              cluster.getLocalNodes().stream()
+                  .filter(node -> node.getRole() == Topology.Role.SOURCE)
+                  .toList(),
+              false);
+      System.out.println(
+          "Waiting until the other machines have recovered "
+              + String.join(", ", Lists.transform(otherNodes, NodeConfig::getName)));
+      cluster.waitUntilReady(otherNodes, progress);
+    }
   }
 
   /** No mediator runs yet: it would serve the backup's mirrors beside the newer databases. */

@@ -130,6 +130,10 @@ public final class RecoverCommand implements Callable<Integer> {
   /** Returns the claimed nodes, which a dry run has none of. */
   @CanIgnoreReturnValue
   private List<NodeConfig> claimLogDirectories(LocalCluster cluster) throws IOException {
+    if (RestoreTargets.listLocalNodes(cluster).isEmpty()) {
+      // This machine has nothing to fill, and the others may have begun to start their nodes.
+      return List.of();
+    }
     RestoreTargets.checkClusterIsStopped(cluster.getDirectory(), cluster.getConfig(), "recover");
     return isDryRun ? List.of() : RestoreTargets.claimLogDirectories(cluster);
   }

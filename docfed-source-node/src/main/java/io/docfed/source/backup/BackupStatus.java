@@ -57,6 +57,9 @@ public record BackupStatus(
 
   /** Returns why a restore at nowMillis would lack more than the last interval, or null. */
   public @Nullable String findGap(long nowMillis) {
+    if (nowMillis - reportMillis > MAX_DELAY.toMillis()) {
+      return "its command has not reported since " + Instant.ofEpochMilli(reportMillis);
+    }
     if (!gapReason.isEmpty()) {
       return gapReason;
     }
