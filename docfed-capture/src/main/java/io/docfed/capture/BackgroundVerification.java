@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 final class BackgroundVerification implements Runnable, MirrorVerifier.Pacer {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundVerification.class);
-  private static final Duration PASS_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration PASS_INTERVAL = Duration.ofSeconds(2);
 
   /** A pass works for 5% of its duration. */
   private static final int PAUSE_PER_WORK = 19;

@@ -35,7 +35,7 @@ public final class EarlierDatabase {
       earlier = currentConfig.type().equals(config.type()) ? current : null;
     }
     currentConfig = config;
-    current = Suppliers.memoize(() -> CaptureProvider.forSource(federation.getSchema(), source));
+    current = Suppliers.memoize(() -> CaptureProvider.forSource(federation, source));
     return current;
   }
 

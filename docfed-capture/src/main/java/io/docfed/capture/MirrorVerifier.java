@@ -203,7 +203,7 @@ final class MirrorVerifier {
   private void requestResynchronization(AttemptRegistry session) {
     amendments.requestResynchronization(
         session,
-        "its database has rows that differ from its change log, as after a write with sql_log_bin = 0");
+        "its database has rows that differ from its change log, as after a write with sql_log_bin = 0 or without --replSet");
   }
 
   private IdList findDifferentIds(TableReader database, IdList ids, AttemptRegistry session) {

@@ -36,7 +36,7 @@ public class HeapMirror implements AutoCloseable {
   public final void setSource(String federationYaml, String sourceName) {
     Federation federation = FederationLoader.parse(federationYaml);
     schema = federation.getSchema();
-    database = CaptureProvider.forSource(schema, federation.findSource(sourceName));
+    database = CaptureProvider.forSource(federation, federation.findSource(sourceName));
   }
 
   public Schema getSchema() {

@@ -53,6 +53,9 @@ final class PageReader {
   private int rowCount;
   private @Nullable DocfedException cursorFailure;
 
+  /** The first page with records that a stable cursor has returned, or else the last one. */
+  private @Nullable ParsedPage firstCursorPage;
+
   /** The counter receives the number of rows of each record, and may throw to end the scan. */
   PageReader(
       ServiceClient client,
@@ -98,13 +101,42 @@ final class PageReader {
     return cursorFailure;
   }
 
-  /** If the total changed between the pages, its smallest value is a lower bound. */
+  /**
+   * If the total changed between the pages, its smallest value is a lower bound. Other records can
+   * then make up for a lost page, so the cursors must be repeatable.
+   */
   private boolean matchesTotalCount() {
     if (totalCounts.isEmpty()) {
       return true;
     }
     long min = Collections.min(totalCounts);
-    return min == Collections.max(totalCounts) ? recordCount == min : recordCount >= min;
+    return min == Collections.max(totalCounts)
+        ? recordCount == min
+        : recordCount >= min && hasRepeatableCursors();
+  }
+
+  /** Repeats the scan's first cursor. At its end, that skips no page of a single-use one. */
+  private boolean hasRepeatableCursors() {
+    if (firstCursorPage == null || endpoint.hasRepeatableCursors()) {
+      return true;
+    }
+    try {
+      return verifyRepeatable(firstCursorPage);
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.SOURCE_ERROR) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private boolean verifyRepeatable(ParsedPage page) {
+    if (Collections.disjoint(
+        page.listKeys(), new HashSet<>(fetchPage(page.response().url()).listKeys()))) {
+      return false;
+    }
+    endpoint.recordRepeatableCursor();
+    return true;
   }
 
   private boolean readNumberedPages(ParsedPage first) {
@@ -253,13 +285,12 @@ final class PageReader {
     ParsedPage page = null;
     try {
       page = fetchPage(url);
-      if (paging.total() == null && !endpoint.hasRepeatableCursors() && !page.isEmpty()) {
-        if (Collections.disjoint(page.listKeys(), new HashSet<>(fetchPage(url).listKeys()))) {
-          return null;
-        }
-        endpoint.recordRepeatableCursor();
+      if (firstCursorPage == null || firstCursorPage.isEmpty()) {
+        firstCursorPage = page;
       }
-      return page;
+      boolean needsRepetition =
+          paging.total() == null && !endpoint.hasRepeatableCursors() && !page.isEmpty();
+      return needsRepetition && !verifyRepeatable(page) ? null : page;
     } catch (DocfedException e) {
       if (e.getCode() != ErrorCode.SOURCE_ERROR) {
         throw e;

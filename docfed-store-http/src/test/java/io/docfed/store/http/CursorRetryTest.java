@@ -58,6 +58,7 @@ class CursorRetryTest extends LicencesFixture {
               true,
               "total",
               "count"));
+  private final AtomicInteger pageCount = new AtomicInteger(PAGE_COUNT);
   private volatile boolean closesUsedConnections;
 
   @BeforeEach
@@ -96,6 +97,24 @@ class CursorRetryTest extends LicencesFixture {
     servePages(reuse, fault, index -> index > 0 && failedIndexes.add(index));
     assertThat(count(Selection.of())).isEqualTo(RECORD_COUNT);
     assertThat(service.listCalls()).filteredOn(call -> call.parameters().isEmpty()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SAME_PAGE", "NEXT_PAGE"})
+  void losesNoPageForWhichAppendedRecordsMakeUp(Reuse reuse) {
+    AtomicBoolean isPending = new AtomicBoolean(true);
+    servePages(
+        reuse,
+        Fault.PROXY_RETRY,
+        index -> {
+          boolean appends = index == 1 && isPending.getAndSet(false);
+          pageCount.addAndGet(appends ? 1 : 0);
+          return appends && reuse == Reuse.NEXT_PAGE;
+        });
+    assertThat(count(Selection.of())).isEqualTo(RECORD_COUNT + PAGE_SIZE);
+    assertThat(service.listCalls())
+        .filteredOn(call -> call.parameters().isEmpty())
+        .hasSize(reuse == Reuse.SAME_PAGE ? 1 : 2);
   }
 
   @Test
@@ -159,15 +178,16 @@ class CursorRetryTest extends LicencesFixture {
         });
   }
 
-  private static Reply createPage(int index) {
+  private Reply createPage(int index) {
+    int recordCount = pageCount.get() * PAGE_SIZE;
     return Reply.of(
         "{\"data\": %s, \"count\": %d, \"cursor\": %s}"
             .formatted(
-                IntStream.range(index * PAGE_SIZE, RECORD_COUNT)
+                IntStream.range(index * PAGE_SIZE, recordCount)
                     .limit(PAGE_SIZE)
                     .mapToObj("{\"id\": \"%d\", \"number\": 1, \"status\": \"V\"}"::formatted)
                     .toList(),
-                RECORD_COUNT,
-                index + 1 < PAGE_COUNT ? index + 1 : null));
+                recordCount,
+                index + 1 < pageCount.get() ? index + 1 : null));
   }
 }

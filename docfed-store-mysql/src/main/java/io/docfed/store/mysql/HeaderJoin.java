@@ -49,7 +49,7 @@ public record HeaderJoin(MappedTable header, Column reference, Column target) {
   }
 
   /** Returns an expression for the cell of an item's identity, which is NULL without a header. */
-  String selectIdentity(TableName itemsName) {
+  public String selectIdentity(TableName itemsName) {
     return "(SELECT %s FROM %s docfed_header WHERE %s = %s.%s)"
         .formatted(
             header.columns().getFirst().formatSelection(),

@@ -35,13 +35,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns in the order of {@link RowMapper#listColumns}. With a join, the first refers to
  *     the header, and the mapper expects the header's identity in its place
+ * @param collatedJoin for items whose identity the database also joins to a header that is spelled
+ *     otherwise
  */
 public record MappedTable(
     FragmentMapping mapping,
     Table definition,
     List<Column> columns,
     RowMapper<byte[]> mapper,
-    @Nullable HeaderJoin join) {
+    @Nullable HeaderJoin join,
+    @Nullable HeaderJoin collatedJoin) {
 
   /** Returns null after it has added each field that the table cannot hold to problems. */
   public static @Nullable MappedTable bind(
@@ -83,7 +86,22 @@ public record MappedTable(
                 mapping,
                 field -> Objects.requireNonNull(decoders.get(field)),
                 cell -> new String(cell, ISO_8859_1)),
-            join);
+            join,
+            null);
+  }
+
+  /** Returns these items with a collatedJoin, if the identity's collation requires one. */
+  public MappedTable joinByCollation(MappedTable header) {
+    Column reference = columns.getFirst();
+    Column target = header.columns().getFirst();
+    return join == null
+            && reference.type().isText()
+            && reference.collation().equals(target.collation())
+            && !reference.collation().matches(".*_(0900|nopad)_bin")
+            && !definition.name().equals(header.definition().name())
+        ? new MappedTable(
+            mapping, definition, columns, mapper, null, new HeaderJoin(header, reference, target))
+        : this;
   }
 
   public int getFragmentIndex() {
@@ -112,7 +130,8 @@ public record MappedTable(
 
   /** Returns the query for the cells of all rows. With a join, the identity follows them. */
   public String formatSelect() {
-    String identity = join == null ? "" : ", " + join.selectIdentity(definition.name());
+    HeaderJoin lookup = join == null ? collatedJoin : join;
+    String identity = lookup == null ? "" : ", " + lookup.selectIdentity(definition.name());
     return columns.stream()
         .map(Column::formatSelection)
         .collect(Collectors.joining(", ", "SELECT ", identity + " FROM " + definition.name()));
@@ -120,13 +139,17 @@ public record MappedTable(
 
   /** Passes a row of {@link #formatSelect} to the consumer, unless its join finds no header. */
   public void deliverSelectedRow(byte[][] cells, BiConsumer<RowKey, CapturedRow> consumer) {
-    if (join == null) {
+    if (join == null && collatedJoin == null) {
       mapper.deliverRow(cells, consumer);
-    } else if (cells[columns.size()] != null) {
-      byte[][] row = Arrays.copyOf(cells, columns.size());
-      row[0] = cells[columns.size()];
-      mapper.deliverRow(row, consumer);
+      return;
     }
+    byte[][] row = Arrays.copyOf(cells, columns.size());
+    if (cells[columns.size()] != null) {
+      row[0] = cells[columns.size()];
+    } else if (join != null) {
+      return;
+    }
+    mapper.deliverRow(row, consumer);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.docfed.store.mysql;
 
+import com.google.common.net.HostAndPort;
 import io.docfed.model.Deadline;
 import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
@@ -8,6 +9,7 @@ import io.docfed.model.schema.Schema;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
+import io.docfed.store.mysql.catalog.TableName;
 import io.docfed.store.mysql.protocol.Endpoint;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.OversizedPacketException;
@@ -15,6 +17,7 @@ import io.docfed.store.mysql.protocol.ServerException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLHandshakeException;
 
 /** A live source's {@code store.options}, and the errors that name the source. */
@@ -23,7 +26,8 @@ public record MysqlDatabase(
     Source source,
     Endpoint endpoint,
     boolean readsZeroDatesAsNull,
-    List<FragmentMapping> mappings) {
+    List<FragmentMapping> mappings,
+    Set<HostAndPort> silentHosts) {
   public static final String TYPE = "mysql";
 
   /**
@@ -46,22 +50,34 @@ public record MysqlDatabase(
             "time_zone",
             "zero_dates_as_null",
             "mapping"));
-    Endpoint endpoint;
-    try {
-      endpoint =
-          Endpoint.parse(
-              options.getString("url").replace("{source}", source.name()),
-              options.getString("user"),
-              password);
-    } catch (IllegalArgumentException e) {
-      throw options.createError("url", String.valueOf(e.getMessage()));
-    }
     return new MysqlDatabase(
         schema,
         source,
-        endpoint,
+        readEndpoint(source, password),
         options.getBoolean("zero_dates_as_null", false),
-        readMappings(schema, source, liveSource.hasPreparedWrites()));
+        readMappings(schema, source, liveSource.hasPreparedWrites()),
+        ConcurrentHashMap.newKeySet());
+  }
+
+  /** Returns the tables that a live source maps, in lower case. It reads none of its secrets. */
+  public static List<TableName> listTableNames(Schema schema, Source liveSource) {
+    Source source = LiveSources.toDatabaseSource(liveSource);
+    String databaseName = readEndpoint(source, "").databaseName();
+    return FragmentMapping.readAll(schema, source, true).stream()
+        .map(mapping -> TableName.parse(mapping.name(), databaseName).toLowerCase())
+        .toList();
+  }
+
+  private static Endpoint readEndpoint(Source source, String password) {
+    StoreOptions options = StoreOptions.of(source);
+    try {
+      return Endpoint.parse(
+          options.getString("url").replace("{source}", source.name()),
+          options.getString("user"),
+          password);
+    } catch (IllegalArgumentException e) {
+      throw options.createError("url", String.valueOf(e.getMessage()));
+    }
   }
 
   private static List<FragmentMapping> readMappings(
@@ -86,7 +102,7 @@ public record MysqlDatabase(
   /** Connects to the primary. See {@link Sessions#openPrimary}. */
   public MysqlConnection connect(String settings, Deadline lifetime) {
     try {
-      return Sessions.openPrimary(endpoint, settings, lifetime);
+      return Sessions.openPrimary(endpoint, silentHosts, settings, lifetime);
     } catch (IOException e) {
       throw translateError(e);
     }

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,7 @@ public final class MysqlInspector implements InspectedDatabase {
     String settings =
         Sessions.READ_SETTINGS + "; USE " + SqlText.quoteName(endpoint.databaseName());
     try (MysqlConnection connection =
-        Sessions.openPrimary(endpoint, settings, Deadline.createUnlimited())) {
+        Sessions.openPrimary(endpoint, new HashSet<>(), settings, Deadline.createUnlimited())) {
       return FederationDrafter.createDraft(
           new MysqlInspector(endpoint, connection), choice, storeOptions);
     } catch (IOException e) {

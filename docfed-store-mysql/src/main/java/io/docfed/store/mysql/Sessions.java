@@ -6,9 +6,12 @@ import io.docfed.store.mysql.protocol.Endpoint;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.ServerException;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /** Opens sessions whose results do not depend on the server's defaults. */
 public final class Sessions {
@@ -27,16 +30,25 @@ public final class Sessions {
   /**
    * Connects to the endpoint's only host, or to the first of several that is a primary, and runs
    * the settings.
+   *
+   * @param silentHosts those whose last login timed out, which it tries last and keeps up to date
    */
-  public static MysqlConnection openPrimary(Endpoint endpoint, String settings, Deadline lifetime)
+  public static MysqlConnection openPrimary(
+      Endpoint endpoint, Set<HostAndPort> silentHosts, String settings, Deadline lifetime)
       throws IOException {
     List<String> failures = new ArrayList<>();
-    for (HostAndPort host : endpoint.hosts()) {
+    List<HostAndPort> hosts = new ArrayList<>(endpoint.hosts());
+    hosts.sort(Comparator.comparing(Set.copyOf(silentHosts)::contains));
+    for (HostAndPort host : hosts) {
       try {
+        silentHosts.remove(host);
         return openSession(endpoint, host, settings, lifetime);
       } catch (IOException e) {
-        if (endpoint.hosts().size() == 1) {
+        if (hosts.size() == 1) {
           throw e;
+        }
+        if (e instanceof SocketTimeoutException) {
+          silentHosts.add(host);
         }
         failures.add(host + ": " + e.getMessage());
       }
@@ -74,16 +86,27 @@ public final class Sessions {
     }
   }
 
-  /** A replica's log can be complete and still old, and a deposed primary is made read-only. */
+  /**
+   * A replica's log can be complete and still old, also while its threads are stopped. A deposed
+   * primary is made read-only.
+   */
   public static boolean isReplica(MysqlConnection connection) throws IOException {
     return !connection.queryText("SELECT @@global.read_only").matches("0|OFF")
-        || (connection.isMariaDb()
-            ? connection.queryRows("SHOW GLOBAL STATUS LIKE 'Slaves_running'").getFirst().getLong(1)
-                > 0
-            : connection.queryRows("SHOW REPLICA STATUS").stream()
-                .anyMatch(
-                    row ->
-                        !(row.getText("Replica_IO_Running") + row.getText("Replica_SQL_Running"))
-                            .equals("NoNo")));
+        || hasReplicationSource(connection);
+  }
+
+  /** Without SLAVE MONITOR, MariaDB shows only the running replication threads. */
+  private static boolean hasReplicationSource(MysqlConnection connection) throws IOException {
+    try {
+      return !connection
+          .queryRows(connection.isMariaDb() ? "SHOW ALL SLAVES STATUS" : "SHOW REPLICA STATUS")
+          .isEmpty();
+    } catch (ServerException e) {
+      if (!e.isDenial() || !connection.isMariaDb()) {
+        throw e;
+      }
+      return connection.queryRows("SHOW GLOBAL STATUS LIKE 'Slaves_running'").getFirst().getLong(1)
+          > 0;
+    }
   }
 }

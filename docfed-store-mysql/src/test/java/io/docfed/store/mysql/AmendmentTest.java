@@ -169,6 +169,23 @@ class AmendmentTest {
   }
 
   @Test
+  void refusesATriggerThatWritesTheTableOfAnotherLiveSource() throws Exception {
+    openSource(
+        TestSource.ORDER_TABLES
+            + """
+            CREATE TABLE accounts (id bigint, number int, PRIMARY KEY (id, number)); INSERT INTO accounts VALUES (1, 1); CREATE TABLE audit (id bigint);
+            CREATE TRIGGER a BEFORE UPDATE ON orders FOR EACH ROW INSERT INTO audit VALUES (NEW.id);
+            CREATE TRIGGER t AFTER UPDATE ON orders FOR EACH ROW UPDATE accounts SET number = NEW.amount""",
+        "identity: {id: BIGINT}, fields: {amount: 'BIGINT?'}, collections: {accounts: {number: INTEGER}}",
+        "");
+    assertRefusal(() -> prepareUpdate("a"), ErrorCode.INVALID_REQUEST, "another live source");
+    source.execute("DELETE FROM accounts");
+    prepareUpdate("b");
+    writer.finishPrepared("b", true);
+    assertThat(source.readMirror()).contains("1|11");
+  }
+
+  @Test
   void reportsASignalAsARefusalAndAnIdleTimeoutAsAnOutage() throws Exception {
     openOrders(
         "CREATE TRIGGER t BEFORE UPDATE ON orders FOR EACH ROW SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 30001, MESSAGE_TEXT = 'frozen'");

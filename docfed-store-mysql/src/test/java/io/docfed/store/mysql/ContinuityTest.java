@@ -93,8 +93,8 @@ class ContinuityTest {
     assertThat(source.readMirror()).contains("1|10");
 
     source.execute("SET GLOBAL read_only = OFF");
-    assertThatThrownBy(source.getStream()::checkRetainedBytes)
-        .hasMessageContaining("does not send its binary log");
+    assertThatThrownBy(source.getStream().verifyPrimary()::join)
+        .hasMessageContaining("are all primaries");
     source.execute(
         (server.isMariaDb()
                     ? "CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %d"

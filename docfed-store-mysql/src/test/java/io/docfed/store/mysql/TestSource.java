@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * A live source on a new database, and a mirror on the heap that follows it. The document is {@code
- * orders}.
+ * orders}. A collection {@code accounts} belongs to another live source.
  */
 final class TestSource extends HeapMirror {
   static final String ORDER_SCHEMA =
@@ -33,6 +33,11 @@ final class TestSource extends HeapMirror {
     this.server = server;
     this.schemaYaml = schemaYaml;
     databaseName = server.createDatabase(statements);
+    if (schemaYaml.contains("accounts")) {
+      otherSources =
+          "treasury: {view: 'SELECT id, accounts FROM orders', mode: live, store: {type: mysql, options: {url: '%s', user: root}}},"
+              .formatted(server.getUrl(databaseName));
+    }
     configure("", "url: '%s', user: root, %s".formatted(server.getUrl(databaseName), options));
   }
 

@@ -9,6 +9,7 @@ import io.docfed.model.change.UnmappedData;
 import io.docfed.model.change.WriteRule;
 import io.docfed.model.schema.Schema;
 import io.docfed.source.capture.LiveSources;
+import io.docfed.source.capture.PrimaryProbe;
 import io.docfed.source.mapping.FieldMapping;
 import io.docfed.source.mapping.FragmentMapping;
 import io.docfed.source.mapping.StoreOptions;
@@ -135,7 +136,7 @@ public final class MappedDatabase {
   }
 
   public PrimaryProbe createPrimaryProbe() {
-    return new PrimaryProbe(settings.endpoint());
+    return RoleQuery.createProbe(settings.endpoint());
   }
 
   /** Opens a connection for logical replication. */

@@ -1,5 +1,6 @@
 package io.docfed.store.postgresql;
 
+import io.docfed.source.capture.PrimaryProbe;
 import io.docfed.store.postgresql.table.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -26,7 +27,7 @@ final class StandbyGuard {
 
   StandbyGuard(PostgresSettings settings) {
     this.settings = settings;
-    probe = new PrimaryProbe(settings.endpoint());
+    probe = RoleQuery.createProbe(settings.endpoint());
   }
 
   /** Returns the statement, possibly empty, that refuses a new session on such a standby. */

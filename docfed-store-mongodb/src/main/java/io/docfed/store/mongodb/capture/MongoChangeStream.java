@@ -5,7 +5,6 @@ import io.docfed.model.id.IdList;
 import io.docfed.source.capture.CapturedRow;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
-import io.docfed.source.capture.TableScan;
 import io.docfed.store.mongodb.Database;
 import io.docfed.store.mongodb.MalformedString;
 import java.time.Duration;
@@ -30,13 +29,11 @@ final class MongoChangeStream implements ChangeStream {
   private static final int MAX_EVENTS_PER_POLL = 10_000;
 
   private final Database database;
-  private final List<CapturedCollection> collections;
   private final BarrierCollection barriers;
   private final EventDecoder decoder;
   private final EventReader reader;
-  private final TableScan<Database> scan;
+  private final MongoTableReader tableReader;
   private final @Nullable BsonValue electionId;
-  private final Runnable closeAction;
   private long lastEventNanos;
 
   /** Whether a barrier has been written since the last event. */
@@ -55,12 +52,10 @@ final class MongoChangeStream implements ChangeStream {
       BsonDocument start,
       Runnable closeAction) {
     this.barriers = barriers;
-    this.collections = collections;
     this.decoder = decoder;
-    this.closeAction = closeAction;
     database = barriers.database();
     electionId = readElectionId();
-    scan = CollectionReader.createScan(database, collections, decoder::getClusterTime);
+    tableReader = new MongoTableReader(database, collections, decoder::getClusterTime, closeAction);
     reader = new EventReader(database, collections, start);
   }
 
@@ -120,19 +115,12 @@ final class MongoChangeStream implements ChangeStream {
 
   @Override
   public boolean scanNextRanges(List<BiConsumer<RowKey, CapturedRow>> consumers) {
-    return scan.scanNextRanges(consumers);
+    return tableReader.scanNextRanges(consumers);
   }
 
   @Override
   public void readRows(int fragmentIndex, IdList ids, BiConsumer<RowKey, CapturedRow> consumer) {
-    for (CapturedCollection collection : collections) {
-      for (FragmentDecoder fragmentDecoder : collection.decoders()) {
-        if (fragmentDecoder.getFragment().getFragment().index() == fragmentIndex) {
-          new CollectionReader(database, collection, decoder::getClusterTime)
-              .readRows(fragmentDecoder, ids, consumer);
-        }
-      }
-    }
+    tableReader.readRows(fragmentIndex, ids, consumer);
   }
 
   /** The reader may still wait for a former primary that no longer answers. */
@@ -147,6 +135,6 @@ final class MongoChangeStream implements ChangeStream {
   @Override
   public void close() {
     reader.close();
-    closeAction.run();
+    tableReader.close();
   }
 }

@@ -11,10 +11,12 @@ import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.source.capture.OwnerDatabase;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.capture.TableReader;
 import io.docfed.store.mongodb.BsonField;
 import io.docfed.store.mongodb.Database;
 import io.docfed.store.mongodb.MappedFragment;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
@@ -53,19 +55,32 @@ record MongoOwnerDatabase(Source source, List<CapturedCollection> collections)
   private ChangeStream openStream(
       long clusterId, @Nullable StreamPosition position, Deadline lifetime) {
     Database database = new Database(source);
-    Runnable canceller = database::interruptOperations;
-    Runnable closeAction =
-        () -> {
-          lifetime.removeCancelListener(canceller);
-          database.close();
-        };
-    lifetime.addCancelListener(canceller);
+    Runnable closeAction = bindLifetime(database, lifetime);
     try {
       return startStream(new BarrierCollection(database, clusterId), position, closeAction);
     } catch (RuntimeException e) {
       closeAction.run();
       throw e;
     }
+  }
+
+  /** Returns the action that closes the database. */
+  private static Runnable bindLifetime(Database database, Deadline lifetime) {
+    Runnable canceller = database::interruptOperations;
+    lifetime.addCancelListener(canceller);
+    return () -> {
+      lifetime.removeCancelListener(canceller);
+      database.close();
+    };
+  }
+
+  /** A member that runs without its replica set writes no oplog. */
+  @Override
+  public Optional<TableReader> openVerificationReader(Deadline lifetime) {
+    Database database = new Database(source);
+    return Optional.of(
+        new MongoTableReader(
+            database, collections, () -> EARLIEST_TIME, bindLifetime(database, lifetime)));
   }
 
   private ChangeStream startStream(

@@ -289,7 +289,8 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
     if (!name.equals(xaId.globalId())) {
       throw writer.createOverloaded("the commit log was restored during the amendment");
     }
-    CompletableFuture<List<ChangeEvent>> logged = writer.getLoggedPrepares().expectPrepare(name);
+    CompletableFuture<LoggedPrepares.Writes> logged =
+        writer.getLoggedPrepares().expectPrepare(name);
     try {
       String lock = SessionLock.forTransaction(xaId).formatAcquire();
       call(session -> session.execute("%2$s; XA END %1$s; XA PREPARE %1$s".formatted(xaId, lock)));
@@ -300,7 +301,7 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
     writer.keepPrepared(name, takeConnection());
   }
 
-  private List<ChangeEvent> awaitChanges(CompletableFuture<List<ChangeEvent>> logged) {
+  private LoggedPrepares.Writes awaitChanges(CompletableFuture<LoggedPrepares.Writes> logged) {
     try {
       return Deadline.after(STREAM_TIMEOUT).await(logged);
     } catch (DocfedException _) {
@@ -312,9 +313,13 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
     }
   }
 
-  private void checkEffects(List<ChangeEvent> changes) {
+  private void checkEffects(LoggedPrepares.Writes writes) {
+    if (writes.reachesOtherSource()) {
+      throw writer.createRefusal(
+          "a trigger or a cascade of its database writes a table of another live source; map the tables in one source");
+    }
     boolean hasUnlockedRow = false;
-    for (ChangeEvent change : changes) {
+    for (ChangeEvent change : writes.changes()) {
       RowKey key =
           switch (change) {
             case ChangeEvent.Upsert upsert -> upsert.key();

@@ -102,20 +102,18 @@ public record WrittenTable(
       throw RowSelection.createLimitError();
     }
     for (ResultRow result : found) {
-      table
-          .mapper()
-          .deliverRow(
-              result.cells(),
-              (key, row) -> {
-                // A collation may match further keys, such as those in another letter case.
-                if (selection.id().equals(key.id())
-                    && selection.contains(key)
-                    && row.mayMatch(table.mapping().view().selection())) {
-                  rows.put(key, requireValid(row));
-                } else if (selection.isWholeDocument()) {
-                  hiddenKeys.add(key);
-                }
-              });
+      table.deliverSelectedRow(
+          result.cells(),
+          (key, row) -> {
+            // A collation may match further keys, such as those in another letter case.
+            if (selection.id().equals(key.id())
+                && selection.contains(key)
+                && row.mayMatch(table.mapping().view().selection())) {
+              rows.put(key, requireValid(row));
+            } else if (selection.isWholeDocument()) {
+              hiddenKeys.add(key);
+            }
+          });
     }
   }
 

@@ -1,7 +1,10 @@
 package io.docfed.store.mysql.capture;
 
+import com.google.common.net.HostAndPort;
 import io.docfed.model.Deadline;
 import io.docfed.source.capture.ContinuityException;
+import io.docfed.source.capture.PrimaryCheck;
+import io.docfed.source.capture.PrimaryProbe;
 import io.docfed.source.capture.ReadAheadQueue;
 import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.MysqlDatabase;
@@ -17,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BinlogReader implements AutoCloseable {
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
+  private static final int SHUTDOWN_ERROR = 1053;
 
   /** A file or an offset that the log lacks, or a damaged event. */
   private static final int UNREADABLE_LOG_ERROR = 1236;
@@ -122,11 +129,47 @@ final class BinlogReader implements AutoCloseable {
     events.wakeUp();
   }
 
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Throws SOURCE_UNREACHABLE unless this stream's server is the only primary of the URL. */
+  PrimaryCheck verifyPrimary() {
+    return PrimaryCheck.createVerified(
+        database.source(),
+        new PrimaryProbe(
+            database.endpoint().hosts().stream()
+                .<PrimaryProbe.RoleReader>map(host -> () -> queryRole(host.toString()))
+                .toList()),
+        lockName,
+        database::createUnreachable);
+  }
+
+  private PrimaryProbe.Answer queryRole(String host) {
+    try (MysqlConnection session =
+        MysqlConnection.open(
+            database.endpoint(),
+            HostAndPort.fromString(host),
+            PROBE_TIMEOUT,
+            Deadline.createUnlimited())) {
+      String serverId =
+          Sessions.isReplica(session) ? null : hasSameServer(session) ? lockName : host;
+      return new PrimaryProbe.Answer(host, serverId, null, false);
+    } catch (IOException e) {
+      boolean isRunning =
+          e instanceof SSLHandshakeException
+              || (e instanceof ServerException refusal && refusal.getNumber() != SHUTDOWN_ERROR);
+      return new PrimaryProbe.Answer(host, null, e, isRunning);
+    }
+  }
+
+  private boolean hasSameServer(MysqlConnection session) throws IOException {
+    return !session.queryText("SELECT IS_USED_LOCK('%s')".formatted(lockName)).isEmpty();
+  }
+
   /** Throws unless the other session is with the server that sends this stream. */
   void checkSameServer(ControlConnection other) {
-    if (other
-        .call(session -> session.queryText("SELECT IS_USED_LOCK('%s')".formatted(lockName)))
-        .isEmpty()) {
+    if (!other.call(this::hasSameServer)) {
       throw Objects.requireNonNullElseGet(
           failure,
           () -> database.createUnreachable("it does not send its binary log to this node"));

@@ -9,6 +9,7 @@ import io.docfed.store.mysql.binlog.BinlogEvent;
 import io.docfed.store.mysql.binlog.BinlogOffset;
 import io.docfed.store.mysql.binlog.TransactionPayload;
 import io.docfed.store.mysql.binlog.XaId;
+import io.docfed.store.mysql.catalog.TableName;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.util.ArrayDeque;
@@ -174,11 +175,13 @@ final class ChangeDecoder implements TransactionDecoder.Listener, AutoCloseable 
   }
 
   @Override
-  public void recordXaPrepare(XaId id, List<StreamEntry> changes) {
+  public void recordXaPrepare(XaId id, List<StreamEntry> changes, Set<TableName> unmappedTables) {
     if (id.branchQualifier().equals(branchQualifier)) {
       // A source with amendments has no join, and so no other entries.
       loggedPrepares.recordPrepare(
-          id.globalId(), Lists.transform(changes, change -> ((StreamEntry.Event) change).event()));
+          id.globalId(),
+          Lists.transform(changes, change -> ((StreamEntry.Event) change).event()),
+          unmappedTables);
     }
     committingIds.remove(id);
     unconfirmedIds.remove(id);

@@ -8,6 +8,7 @@ import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.capture.EventQueue;
 import io.docfed.source.capture.LedgerEntry;
+import io.docfed.source.capture.PrimaryCheck;
 import io.docfed.source.capture.StreamEntry;
 import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.Sessions;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class MysqlChangeStream implements ChangeStream {
 
   private final ControlConnection control;
   private final BinlogReader reader;
+  private final PrimaryCheck primaryCheck;
+  private final String replicatedPosition;
+  private final IdSpellingCheck spellingCheck;
   private final WatchedTables tables;
   private final ChangeDecoder decoder;
   private final MysqlTableReader tableReader;
@@ -52,7 +57,15 @@ final class MysqlChangeStream implements ChangeStream {
   private int stalledCheckCount;
 
   MysqlChangeStream(
-      ControlConnection control, BinlogReader reader, WatchedTables tables, ChangeDecoder decoder) {
+      ControlConnection control,
+      BinlogReader reader,
+      PrimaryCheck primaryCheck,
+      String replicatedPosition,
+      WatchedTables tables,
+      ChangeDecoder decoder) {
+    this.primaryCheck = primaryCheck;
+    this.replicatedPosition = replicatedPosition;
+    spellingCheck = new IdSpellingCheck(tables.listMappedTables());
     this.control = control;
     this.reader = reader;
     this.tables = tables;
@@ -73,11 +86,15 @@ final class MysqlChangeStream implements ChangeStream {
 
   @Override
   public @Nullable ChangeEvent pollEvent(Duration timeout) {
-    return events.pollEvent(timeout, this::decodeNextEntry);
+    ChangeEvent event = events.pollEvent(timeout, this::decodeNextEntry);
+    if (event != null) {
+      spellingCheck.addEvent(event);
+    }
+    return event;
   }
 
   private boolean decodeNextEntry(Duration timeout) {
-    if (decoder.getCommittingIds().size() > MAX_COMMITTING_ID_COUNT) {
+    if (decoder.getCommittingIds().size() > MAX_COMMITTING_ID_COUNT || spellingCheck.isFull()) {
       verifyContinuity();
     }
     long endNanos = System.nanoTime() + timeout.toNanos();
@@ -109,6 +126,9 @@ final class MysqlChangeStream implements ChangeStream {
     if (end.isBefore(decoder.getOffset())) {
       throw createShortLogError(end);
     }
+    if (!control.call(ReplicatedPosition::read).equals(replicatedPosition)) {
+      throw new ContinuityException("the server has replicated without logging");
+    }
     decoder.addBarrier(token, end);
   }
 
@@ -132,6 +152,7 @@ final class MysqlChangeStream implements ChangeStream {
                   CommitProgress.drainPrepared(
                       connection, decoder.getCommittingIds(), XA_COMMIT_TIMEOUT));
           decoder.getCommittingIds().clear();
+          spellingCheck.verifyIds(connection);
           return true;
         });
     visibleEnd = end;
@@ -194,7 +215,24 @@ final class MysqlChangeStream implements ChangeStream {
     return LedgerTable.forDatabase(control.getDatabase());
   }
 
-  /** After a failover, the deposed primary may still serve the open connections. */
+  /**
+   * After a failover, the deposed primary may still serve the open connections. A reader that has
+   * failed no longer marks its server, and {@link #pollEvent} throws its cause.
+   */
+  @Override
+  public CompletableFuture<Boolean> verifyPrimary() {
+    CompletableFuture<Boolean> verdict =
+        primaryCheck
+            .startCheck()
+            .exceptionallyCompose(
+                error ->
+                    reader.hasFailed()
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(error));
+    CompletableFuture<?> _ = verdict.whenComplete((_, _) -> wakeUp());
+    return verdict;
+  }
+
   @Override
   public long checkRetainedBytes() {
     stalledCheckCount = decoder.isBehindBarrier() ? stalledCheckCount + 1 : 0;
@@ -203,7 +241,7 @@ final class MysqlChangeStream implements ChangeStream {
           .getDatabase()
           .createUnreachable("it sends no events, although its binary log has more");
     }
-    openCheckedConnection().close();
+    reader.checkSameServer(control);
     if (control.call(Sessions::isReplica)) {
       throw control.getDatabase().createUnreachable("it has become a replica or read-only");
     }

@@ -9,6 +9,7 @@ import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.source.capture.OwnerDatabase;
+import io.docfed.source.capture.PrimaryCheck;
 import io.docfed.source.capture.TableReader;
 import io.docfed.store.mysql.ControlConnection;
 import io.docfed.store.mysql.MysqlDatabase;
@@ -38,13 +39,18 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
   private static final Duration PREPARED_DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
   private record Start(
-      WatchedTables tables, StreamPosition position, ChangeDecoder.ScanHorizon horizon) {}
+      WatchedTables tables,
+      StreamPosition position,
+      ChangeDecoder.ScanHorizon horizon,
+      String replicatedPosition) {}
 
   private final MysqlDatabase database;
   private final boolean allowsAmendments;
-  private final LoggedPrepares loggedPrepares = new LoggedPrepares();
+  private final LoggedPrepares loggedPrepares;
 
-  MysqlOwnerDatabase(MysqlDatabase database, boolean allowsAmendments) {
+  MysqlOwnerDatabase(
+      MysqlDatabase database, boolean allowsAmendments, LoggedPrepares loggedPrepares) {
+    this.loggedPrepares = loggedPrepares;
     this.database = database;
     this.allowsAmendments = allowsAmendments;
   }
@@ -58,6 +64,7 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
               connection -> {
                 Prerequisites prerequisites = new Prerequisites(control, connection);
                 prerequisites.checkServer();
+                warnings.addAll(prerequisites.listRoleWarnings());
                 WatchedTables bound = prerequisites.bindTables();
                 if (allowsAmendments) {
                   prerequisites.checkWrites(bound);
@@ -66,6 +73,9 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
                 prerequisites.checkNoProblems();
                 return bound;
               });
+      try (BinlogReader reader = new BinlogReader(database, Deadline.createUnlimited())) {
+        var _ = reader.verifyPrimary();
+      }
       tables.listTables().forEach(table -> warnings.addAll(table.listWarnings()));
       if (scansValues) {
         warnings.addAll(
@@ -103,10 +113,13 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
               });
       reader = new BinlogReader(database, lifetime);
       reader.checkSameServer(control);
+      PrimaryCheck primaryCheck = reader.verifyPrimary();
       reader.startStream(start.position().replayStart(), computeServerId(clusterId));
       return new MysqlChangeStream(
           control,
           reader,
+          primaryCheck,
+          start.replicatedPosition(),
           start.tables(),
           new ChangeDecoder(
               start.tables(),
@@ -126,6 +139,7 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
   /** The tables are bound after the offset, so any later DDL is in the stream. */
   private Start prepareLoad(MysqlConnection connection, Prerequisites prerequisites)
       throws IOException {
+    String replicatedPosition = ReplicatedPosition.read(connection);
     Set<XaId> earlierIds = new HashSet<>(XaId.listPrepared(connection));
     BinlogOffset offset = CommitProgress.readVisibleEnd(connection);
     earlierIds.addAll(XaId.listPrepared(connection));
@@ -139,8 +153,10 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
     unfinishedIds.addAll(Sets.difference(XaId.listPrepared(connection), earlierIds));
     return new Start(
         tables,
-        new StreamPosition(tables.computeFingerprint(database), offset, offset, 0, 0),
-        new ChangeDecoder.ScanHorizon(horizon, unfinishedIds));
+        new StreamPosition(
+            tables.computeFingerprint(database, replicatedPosition), offset, offset, 0, 0),
+        new ChangeDecoder.ScanHorizon(horizon, unfinishedIds),
+        replicatedPosition);
   }
 
   private Start prepareResumption(
@@ -148,14 +164,23 @@ final class MysqlOwnerDatabase implements OwnerDatabase {
       throws IOException {
     WatchedTables tables = prerequisites.bindTables();
     prerequisites.checkNoProblems();
-    if (!tables.computeFingerprint(database).equals(position.fingerprint())) {
-      throw new ContinuityException("the source's mapping, or a table's definition has changed");
+    String replicatedPosition = ReplicatedPosition.read(connection);
+    if (!tables.computeFingerprint(database, replicatedPosition).equals(position.fingerprint())) {
+      throw new ContinuityException(
+          "the source's mapping, or a table's definition has changed"
+              + (replicatedPosition.isEmpty()
+                  ? ""
+                  : ", or the server has replicated without logging"));
     }
     BinlogOffset end = CommitProgress.readLoggedEnd(connection);
     if (end.isBefore(position.end())) {
       throw MysqlChangeStream.createShortLogError(end);
     }
-    return new Start(tables, position, new ChangeDecoder.ScanHorizon(position.end(), Set.of()));
+    return new Start(
+        tables,
+        position,
+        new ChangeDecoder.ScanHorizon(position.end(), Set.of()),
+        replicatedPosition);
   }
 
   /** Returns an id above 2^31, where those of the owner's replicas are unlikely. */

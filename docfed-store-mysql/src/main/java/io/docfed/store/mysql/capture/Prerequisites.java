@@ -93,7 +93,8 @@ final class Prerequisites {
       }
     }
     if (Sessions.isReplica(session)) {
-      problems.add("the server is a replica or read-only; connect to the primary");
+      problems.add(
+          "the server is a replica or read-only; connect to the primary, which after a promotion needs RESET REPLICA ALL;");
     }
     return true;
   }
@@ -149,6 +150,24 @@ final class Prerequisites {
     return true;
   }
 
+  /** Warns if a MariaDB server has replicated, and the account cannot see whether it still may. */
+  List<String> listRoleWarnings() throws IOException {
+    try {
+      if (connection.isMariaDb()
+          && !connection.queryText("SELECT @@global.gtid_slave_pos").isEmpty()) {
+        connection.execute("SHOW ALL SLAVES STATUS");
+      }
+      return List.of();
+    } catch (ServerException e) {
+      if (!e.isDenial()) {
+        throw e;
+      }
+      return List.of(
+          "the account cannot tell a stopped replica from a promoted one: GRANT SLAVE MONITOR ON *.* TO %s;"
+              .formatted(account));
+    }
+  }
+
   /** Returns what amendments cannot do with the account's privileges. */
   List<String> listWriteWarnings() throws IOException {
     return AffectedDataFinder.seesAllForeignKeys(connection)
@@ -179,7 +198,10 @@ final class Prerequisites {
               : MappedTable.bind(database, mapping, definition, join, characterSets, problems);
       if (table != null) {
         checkTable(table);
-        tables.add(table);
+        tables.add(
+            tables.isEmpty() || !tables.getFirst().isHeader()
+                ? table
+                : table.joinByCollation(tables.getFirst()));
       }
     }
     WatchedTables watched = new WatchedTables(tables, settings.ignoresNameCase(), control);

@@ -9,13 +9,16 @@ import io.docfed.store.mysql.binlog.QueryEvent;
 import io.docfed.store.mysql.binlog.RowsEvent;
 import io.docfed.store.mysql.binlog.TableMap;
 import io.docfed.store.mysql.binlog.XaId;
+import io.docfed.store.mysql.catalog.TableName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +43,7 @@ final class TransactionDecoder {
     void recordXaCommit(XaId id, boolean isPrepareKnown);
 
     /** Also tells that an earlier transaction with the id has ended. */
-    void recordXaPrepare(XaId id, List<StreamEntry> changes);
+    void recordXaPrepare(XaId id, List<StreamEntry> changes, Set<TableName> unmappedTables);
   }
 
   private record TableFormats(WatchedTable table, List<CellFormat> formats) {}
@@ -48,6 +51,11 @@ final class TransactionDecoder {
   private static final class XaTransaction {
     final BinlogOffset start;
     final List<StreamEntry> changes = new ArrayList<>();
+    final Map<Long, TableName> namesByTableId = new HashMap<>();
+
+    /** The other tables of which it has written rows. */
+    final Set<TableName> unmappedTables = new HashSet<>();
+
     long byteCount;
 
     XaTransaction(BinlogOffset start) {
@@ -97,7 +105,12 @@ final class TransactionDecoder {
       case QUERY -> decodeQuery(QueryEvent.parse(event), offset);
       case TABLE_MAP -> mapTable(TableMap.parse(event));
       case WRITE_ROWS, UPDATE_ROWS, DELETE_ROWS, PARTIAL_UPDATE_ROWS -> {
-        TableFormats known = formatsByTableId.get(RowsEvent.getTableId(event));
+        long tableId = RowsEvent.getTableId(event);
+        TableFormats known = formatsByTableId.get(tableId);
+        if (xaTransaction != null && (known == null || known.table().listFragments().isEmpty())) {
+          Optional.ofNullable(xaTransaction.namesByTableId.get(tableId))
+              .ifPresent(xaTransaction.unmappedTables::add);
+        }
         if (known != null) {
           known.table().decodeRows(event, known.formats(), this::addChange);
         }
@@ -132,6 +145,9 @@ final class TransactionDecoder {
   }
 
   private void mapTable(TableMap map) throws IOException {
+    if (xaTransaction != null) {
+      xaTransaction.namesByTableId.put(map.tableId(), map.name());
+    }
     WatchedTable table = tables.findTable(map.name());
     if (table == null) {
       formatsByTableId.remove(map.tableId());
@@ -192,7 +208,7 @@ final class TransactionDecoder {
         throw new ContinuityException(
             "the binary log lacks the outcome of the XA transaction " + id);
       }
-      listener.recordXaPrepare(id, xaTransaction.changes);
+      listener.recordXaPrepare(id, xaTransaction.changes, xaTransaction.unmappedTables);
       xaTransaction = null;
       if (isOnePhaseCommit) {
         finishTransaction(id, true);

@@ -166,11 +166,14 @@ final class WatchedTables {
         || (parent.listFragments().contains(join.header()) && join.target().equals(target));
   }
 
-  /** Returns a hash of all that decides how an event is read. */
-  String computeFingerprint(MysqlDatabase database) {
+  /**
+   * Returns a hash of all that decides how an event is read, and of a {@link ReplicatedPosition}.
+   */
+  String computeFingerprint(MysqlDatabase database, String replicatedPosition) {
     return Hashing.murmur3_128()
         .hashString(
             LiveSources.describeMappings(database.mappings())
+                + replicatedPosition
                 + database.readsZeroDatesAsNull()
                 + mappedTables.stream().map(table -> table.definition().name()).toList()
                 + listTables().stream()

@@ -9,6 +9,7 @@ import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.EventQueue;
 import io.docfed.source.capture.LedgerEntry;
+import io.docfed.source.capture.PrimaryCheck;
 import io.docfed.source.capture.TableScan;
 import io.docfed.store.postgresql.table.HeaderJoin;
 import io.docfed.store.postgresql.table.Sql;

@@ -6,12 +6,15 @@ import io.docfed.source.capture.ChangeStream;
 import io.docfed.source.capture.LiveSources;
 import io.docfed.source.capture.OwnerDatabase;
 import io.docfed.source.capture.OwnerWriter;
+import io.docfed.source.capture.PrimaryCheck;
 import io.docfed.store.postgresql.LiveWriteCheck;
 import io.docfed.store.postgresql.MappedDatabase;
+import io.docfed.store.postgresql.RoleQuery;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Creates, resumes and removes the streams of one source. */
 final class PostgresOwnerDatabase implements OwnerDatabase {
@@ -37,7 +40,7 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
               connection ->
                   new Prerequisites(database, connection, slots, publication)
                       .bindCheckedTables(allowsAmendments));
-      var _ = PrimaryCheck.createVerified(control);
+      var _ = verifyPrimary(control);
       control.call(new CatalogFingerprint(database, publication)::read);
       List<String> warnings = new ArrayList<>(control.call(slots::describeIdleSlots));
       if (allowsAmendments) {
@@ -105,7 +108,7 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
     ControlConnection control = new ControlConnection(database, lifetime);
     ReplicationReader reader = new ReplicationReader(database, lifetime);
     try {
-      PrimaryCheck primaryCheck = PrimaryCheck.createVerified(control);
+      PrimaryCheck primaryCheck = verifyPrimary(control);
       PostgresChangeStream.Start start =
           control.call(
               connection -> {
@@ -174,5 +177,17 @@ final class PostgresOwnerDatabase implements OwnerDatabase {
             return steps;
           });
     }
+  }
+
+  /** Throws SOURCE_UNREACHABLE unless the server is the only primary, or a standby. */
+  private static PrimaryCheck verifyPrimary(ControlConnection control) {
+    MappedDatabase mapped = control.getDatabase();
+    Optional<String> serverId =
+        control.call(connection -> Optional.ofNullable(RoleQuery.readServerId(connection)));
+    return PrimaryCheck.createVerified(
+        mapped.getSource(),
+        mapped.createPrimaryProbe(),
+        serverId.orElse(null),
+        mapped::createUnreachable);
   }
 }
