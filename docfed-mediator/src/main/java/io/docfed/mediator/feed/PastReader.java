@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import io.docfed.commitlog.AmendmentInfo;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.capture.MirrorHead;
 import io.docfed.mediator.read.Projection;
@@ -42,9 +41,6 @@ import org.jspecify.annotations.Nullable;
 public final class PastReader {
   /** The most documents that are fetched together. Only the visited one is decoded. */
   private static final int BATCH_SIZE = 256;
-
-  /** Other owners may delete their rows of a document after its header. */
-  private static final int MAX_COMMITS_AFTER_DROP = 16;
 
   /** Receives one document before and after one commit. Both are valid only during the call. */
   public interface Visitor {
@@ -143,35 +139,41 @@ public final class PastReader {
 
   /**
    * Visits each document as it is at the snapshot or, if it has been dropped, as it was before
-   * that. It is absent if the log lacks that version.
+   * that. It is absent if the log lacks that version. A document may be visited twice.
    */
   void visitLastVersions(
       List<DocumentId> allIds, long number, BiConsumer<DocumentId, DocumentState> visitor) {
+    DroppedVersions dropped = new DroppedVersions(feed, fields, context.getDeadline(), visitor);
+    List<DocumentId> absentIds;
+    try {
+      absentIds = visitExisting(allIds, number, visitor);
+    } catch (DocfedException e) {
+      if (e.getCode() != ErrorCode.SOURCE_UNREACHABLE) {
+        throw e;
+      }
+      // Only all partitions together prove an id absent, but the log alone shows a drop.
+      absentIds = visitExisting(dropped.visitAll(allIds, number), number, visitor);
+    }
+    dropped.visitAll(absentIds, number).forEach(id -> visitor.accept(id, DocumentState.ABSENT));
+  }
+
+  /** Returns the ids that are absent. */
+  private List<DocumentId> visitExisting(
+      List<DocumentId> allIds, long number, BiConsumer<DocumentId, DocumentState> visitor) {
+    List<DocumentId> absentIds = new ArrayList<>();
     for (List<DocumentId> ids : Lists.partition(allIds, BATCH_SIZE)) {
       States states = new States(ids, number);
       for (DocumentId id : ids) {
         DocumentState state = states.takeState(id);
-        visitor.accept(
-            id, state instanceof DocumentState.Absent ? readDroppedVersion(id, number) : state);
+        if (state instanceof DocumentState.Absent) {
+          absentIds.add(id);
+        } else {
+          visitor.accept(id, state);
+        }
         releaseOverlays();
       }
     }
-  }
-
-  private DocumentState readDroppedVersion(DocumentId id, long number) {
-    for (Commit.Amendment commit :
-        feed.log().readHistory(id, number + 1, MAX_COMMITS_AFTER_DROP, context.getDeadline())) {
-      PastDocument header = PastDocument.readHeader(feed.federation(), commit, false);
-      if (commit.info().kind() == AmendmentInfo.Kind.DROP) {
-        // An owner's delete holds only that source's part of the header.
-        return !Rewinder.isCapturedDrop(commit) || header.hasOverlaidFields(fields)
-            ? header
-            : DocumentState.ABSENT;
-      } else if (header.hasOverlaidFields(List.of(Schema.VERSION_FIELD))) {
-        break;
-      }
-    }
-    return DocumentState.ABSENT;
+    return absentIds;
   }
 
   DocumentState readState(DocumentId id, long number) {

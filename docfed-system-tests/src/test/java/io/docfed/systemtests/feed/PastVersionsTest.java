@@ -127,6 +127,47 @@ class PastVersionsTest {
   }
 
   @Test
+  void documentsOfALargeDropAreDecidedByTheLogDuringAnOutage() throws Exception {
+    ObjectNode definition = parseFederation(FeedHistoryTest.FEDERATION);
+    definition.putObject("materialized_views");
+    try (LocalFederation split = LocalFederation.start(definition, List.of(), 1)) {
+      ApiClient administrator = split.getClient(0);
+      ApiClient user = administrator.createAnalyst("northerner", "region = 'N' AND total = 1");
+      long firstNumber =
+          commitTransaction(
+              administrator, "create", 1, 20, "'create': {'region': 'N', 'total': 1}");
+      commitTransaction(administrator, "hide", 20, 20, "'set': {'total': 2}");
+      commitTransaction(administrator, "drop", 1, 20, "'drop': true");
+      List<String> expected = new ArrayList<>();
+      IntStream.range(1, 20).forEach(id -> expected.add("create " + id));
+      expected.add("hide 20");
+      IntStream.range(1, 20).forEach(id -> expected.add("drop " + id));
+      assertThat(readFeed(user, firstNumber, 1)).isEqualTo(expected);
+
+      split.stopSource("south");
+
+      assertThat(readFeed(user, firstNumber, 1)).isEqualTo(expected);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private static long commitTransaction(
+      ApiClient officer, String amendmentId, int firstId, int lastId, String change) {
+    String amendments =
+        IntStream.rangeClosed(firstId, lastId)
+            .mapToObj(id -> "{'id': %d, %s}".formatted(id, change))
+            .collect(Collectors.joining(","));
+    String body =
+        "{'amendment_id': '%s', 'type': 'orders', 'amendments': [%s]}"
+            .formatted(amendmentId, amendments);
+    return officer
+        .sendPost("/v1/transactions", body.replace('\'', '"'))
+        .requireSuccess()
+        .path("snapshot")
+        .asLong();
+  }
+
+  @Test
   void jsonNullIsMarkedAsInTheDocument() {
     String marker = "'extra': null, '_json_nulls': {'extra': true}";
     long number =
