@@ -11,3 +11,5 @@
 **What remains.** Expired records count as present up to the number of the last one, which may be of the other history.
 
 **Test.** `LiveRestoreTest.keepingNewerAmendmentsStillListsTheLostOnes`.
+
+The test was not run without the fix. The tester's script showed the bug.

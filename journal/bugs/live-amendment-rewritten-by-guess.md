@@ -11,3 +11,5 @@
 **Cost.** Each failover or crash that loses an amendment needs `docfed source reconcile SOURCE --reapply`. `DocfedLiveSourceDiverged` alerts at once.
 
 **Tests.** `LiveRestoreTest` and `LiveDivergenceTest`. `LiveMysqlTest`, whose servers lose commits when they are killed, now reconciles.
+
+Without the fixes, `LiveRestoreTest` fails at a torn answer before it reaches these assertions. The tester's script showed this bug by itself.

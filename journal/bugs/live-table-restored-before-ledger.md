@@ -17,3 +17,5 @@ Comparing at every scan was rejected: after a lost slot or a restart of MySQL, a
 **What remains.** Values are no proof. A restore by `DELETE` and `INSERT` without the ledger looks like any owner's transaction, and a deleted row that returns after the comparison is noticed only with the ledger. So is a MySQL dump from before an `ALTER`, or a MySQL truncation that the stream never reaches.
 
 **Test.** `LiveRestoreTest`: `aTableThatIsRestoredBeforeTheLedgerTearsNoAmendment`, `aTruncationOutlastsTheSessionThatHasSeenIt` and `anAlteredTableIsNoRestore`. None covers the renewal. `CaptureSimulation`'s truncations now pass through the comparison.
+
+These tests were not run without the fix. The testers' scripts showed the bugs.

@@ -9,3 +9,5 @@
 **Fix.** `LostChange` never writes generated columns, and leaves computed fields to the triggers at first. It writes all rows together, because deferred constraints are checked after each write. If the database refuses that, it writes one row at a time and reads again after each. It then corrects what differs from the log, and deletes a trigger's item under another key than the logged one.
 
 **Test.** `LiveRestoreTest`, with both kinds of key in PostgreSQL and MariaDB, and a generated column in MariaDB.
+
+Without the fixes, `LiveRestoreTest` fails at a torn answer before it reaches these assertions. The tester's script showed this bug by itself.

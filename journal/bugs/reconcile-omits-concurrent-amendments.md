@@ -11,3 +11,5 @@
 **Cost.** One lookup in the log for each record that the ledger retains.
 
 **Test.** `LiveDivergenceTest.restoreTheCluster`.
+
+The test was not run without the fix. The tester's script showed the bug.

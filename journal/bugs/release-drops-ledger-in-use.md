@@ -9,3 +9,5 @@
 **Fix.** Every node of a source with amendments takes a session's lock in the database each second, in every state. The command refuses if it sees that lock within 1.5 s. Asking the commit log was rejected: the command takes only a federation file, and the ledger may be another cluster's too.
 
 **Test.** `LiveRestoreTest` runs the command against a diverged source of each product.
+
+Without the fixes, `LiveRestoreTest` fails at a torn answer before it reaches these assertions. The tester's script showed this bug by itself.

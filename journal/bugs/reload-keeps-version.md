@@ -9,3 +9,5 @@
 **Fix.** The load of a source without headers commits as unavailable. Capture then raises the floor, and makes the mirror available with its next commit, whose changes get versions as usual. A new holder repeats the raise.
 
 **Test.** `LiveRecoveryTest.loadRaisesTheVersionOfAnAmendmentDuringIt`.
+
+Without the fixes, the test fails earlier, at a stale `_version`. The testers' scripts showed this bug by itself.

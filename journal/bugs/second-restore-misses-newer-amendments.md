@@ -9,3 +9,5 @@
 **Fix.** If such a watermark is of another history, the ledger's records are compared with the log. That happens once for each history.
 
 **Test.** `LiveRestoreTest.divergesFromAmendmentsThatAnotherHistoryHasAccepted`.
+
+The test was not run without the fix. The tester's script showed the bug.
