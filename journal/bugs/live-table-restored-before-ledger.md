@@ -8,7 +8,7 @@
 
 **Fix.** An entry of the ledger identifies those tables, by their files in PostgreSQL and their creation times in MySQL. Other files with another definition are an `ALTER`, and a session that keeps streaming renews the entry, as after `VACUUM FULL`. A truncation is written into it at once. After one, or if a scan finds the tables replaced, `RevertedAttempts` reads the rows of the last 1,000 attempts. The source diverges while the database lacks an effect that the mirror has, or has a before-image again. The scan then passes another barrier, because the read may see more than the batch has. A restore that completes with all amendments needs no decision. `--reapply` writes such attempts only once they have been listed by themselves.
 
-A model tester broke the first version in three ways: it compared only the immediate before-image, forgot a truncation when a dump's `ALTER TABLE ... DISABLE KEYS` ended the session, and took every rewrite or `ADD COLUMN` for a restore.
+A model tester broke the first version in three ways: it compared only the immediate before-image, forgot a truncation when a dump's `ALTER TABLE ... DISABLE KEYS` ended the session, and took every rewrite or `ADD COLUMN` for a restore. Another broke the second: a restore respells `SHOW CREATE TABLE`, so MySQL's definitions now come from the catalog's columns and indexes (`WriterSessionTest`).
 
 Comparing at every scan was rejected: after a lost slot or a restart of MySQL, any owner's delete of a recently amended document would need an operator.
 

@@ -66,6 +66,25 @@ class WriterSessionTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void tellsARestoredTableFromAnAlteredOne(Product product) throws Exception {
+    try (TestSource source = createSource(TestServer.getShared(product));
+        OwnerWriter writer = source.getDatabase().openWriter()) {
+      source.execute(
+          "DROP TABLE orders; CREATE TABLE orders (id bigint PRIMARY KEY, amount bigint, clerk varchar(20)) COLLATE utf8mb4_unicode_ci");
+      String original = writer.identifyTables().format();
+      String dump =
+          source.server.queryLines(source.databaseName, "SHOW CREATE TABLE orders").getFirst();
+
+      // Creation times have whole seconds.
+      source.execute("DO sleep(1.1); DROP TABLE orders; " + dump.substring("orders|".length()));
+      assertThat(writer.identifyTables().replaces(original)).isTrue();
+      source.execute("ALTER TABLE orders ADD note text, FORCE");
+      assertThat(writer.identifyTables().replaces(original)).isFalse();
+    }
+  }
+
   @Test
   void commitsAnotherSessionsTransactionOnlyAfterMariaDbHasDetachedIt() throws Exception {
     try (TestServer server = TestServer.create(Product.MARIADB);

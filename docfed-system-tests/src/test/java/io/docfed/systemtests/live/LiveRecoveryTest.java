@@ -258,7 +258,10 @@ class LiveRecoveryTest {
       ApiResponse[] response = new ApiResponse[1];
       Polling.waitUntil(
           "an amendment commits",
-          () -> (response[0] = client.sendAmendment("orders", 1, note.deepCopy())).status() == 200);
+          () -> {
+            response[0] = client.sendAmendment("orders", 1, note.deepCopy());
+            return response[0].status() == 200;
+          });
       cluster
           .queryCurrent("SELECT _version FROM orders WHERE order_id = 1")
           .requireError(503, "SOURCE_STALE");
@@ -284,7 +287,7 @@ class LiveRecoveryTest {
                       "postgres",
                       "SELECT pid::text FROM pg_stat_activity WHERE datname = 'north' AND backend_type = 'client backend' ORDER BY backend_start")
                   .getFirst());
-      pauseIdleSession(cluster, processId);
+      pauseIdleSession(processId);
       try {
         Polling.waitUntil(
             "the other replica holds the lease",
@@ -298,7 +301,7 @@ class LiveRecoveryTest {
   }
 
   /** A session that is paused within a statement could hold a lock of the whole server. */
-  private static void pauseIdleSession(LiveCluster cluster, long processId) {
+  private static void pauseIdleSession(long processId) {
     Polling.waitUntil(
         "the session is paused while it is idle",
         () -> {

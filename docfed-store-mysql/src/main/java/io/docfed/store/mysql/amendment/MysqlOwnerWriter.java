@@ -27,6 +27,7 @@ import io.docfed.store.mysql.binlog.XaId;
 import io.docfed.store.mysql.catalog.TableName;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import io.docfed.store.mysql.protocol.ServerException;
+import io.docfed.store.mysql.protocol.SqlText;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +63,11 @@ public final class MysqlOwnerWriter implements OwnerWriter {
    * has detached it. A commit in between succeeds without any effect, and the rows stay locked.
    */
   private static final Duration DETACH_DELAY = Duration.ofSeconds(1);
+
+  /** A restore keeps their results, whereas it respells the text of SHOW CREATE TABLE. */
+  private static final String DEFINITION_QUERIES =
+      "SELECT concat(column_name, ' ', data_type, ' ', is_nullable, ' ', coalesce(character_maximum_length, numeric_precision, 0)) FROM information_schema.columns WHERE %1$s ORDER BY 1;"
+          + " SELECT concat(index_name, ' ', seq_in_index) FROM information_schema.statistics WHERE %1$s ORDER BY 1";
 
   private static final int FORMAT_ID = 1;
   private static final int UNKNOWN_XA_ID_ERROR = 1397;
@@ -352,12 +358,12 @@ public final class MysqlOwnerWriter implements OwnerWriter {
             creationTimes.add(
                 connection.queryText(
                     name.formatStatusQuery("coalesce(unix_timestamp(max(create_time)), 0)")));
-            definitions.add(
-                connection
-                    .queryRows("SHOW CREATE TABLE " + name)
-                    .getFirst()
-                    .getText(1)
-                    .replaceFirst(" AUTO_INCREMENT=[0-9]+", ""));
+            String condition =
+                "table_schema = %s AND table_name = %s"
+                    .formatted(
+                        SqlText.quoteText(name.databaseName()), SqlText.quoteText(name.name()));
+            connection.execute(
+                DEFINITION_QUERIES.formatted(condition), row -> definitions.add(row.getText(0)));
           }
           return TablesIdentity.of(List.of(), creationTimes, definitions);
         });
