@@ -10,4 +10,4 @@
 
 **What remains.** A constant total hides a lost page beside as many deletes and inserts. No response shows that, so the manual demands that a single-use cursor reads a snapshot or a list without deletes.
 
-**Test.** `CursorRetryTest.losesNoPageForWhichAppendedRecordsMakeUp`. It was not run without the fix.
+**Test.** `CursorRetryTest.losesNoPageForWhichAppendedRecordsMakeUp`. It failed without the fix.

@@ -12,4 +12,4 @@
 
 **Test.** `LiveExactValueTest.aMoveCountsEachItemOnceOrIsRefused`, and `aMoveAccumulatesNoValueOfAnotherType`. The first failed before, and the tester's script showed the second case.
 
-**MySQL.** A model tester of that fix showed the same there. A move is now refused if its items' triggers change any moved value of the header, listed or not. Test: `AmendmentTest.refusesAMoveWhoseItemsATriggerWouldAddToTheMovedTotal` of the MySQL store. It was not run without the fix.
+**MySQL.** A model tester of that fix showed the same there. A move is now refused if its items' triggers change any moved value of the header, listed or not. Test: `AmendmentTest.refusesAMoveWhoseItemsATriggerWouldAddToTheMovedTotal` of the MySQL store. It failed without the fix.

@@ -14,4 +14,4 @@
 
 **Cost.** A managed source that has adopted such a parent or element now fails the reads of that field, until the owner corrects it after a release of the database.
 
-**Test.** `AdoptedValueTest`. It was not run without the fix.
+**Test.** `AdoptedValueTest`. It failed without the fix.

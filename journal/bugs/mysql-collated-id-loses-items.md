@@ -6,7 +6,7 @@
 
 **Cause.** docfed compares ids by their characters.
 
-**Fix.** If the source maps the header, and both identity columns have one collation, every read gives an item the id of the header that the database joins to it. An event has only the item's own spelling. So before each commit, `IdSpellingCheck` looks up the ids of changed items and new headers, and a different spelling resynchronizes the source.
+**Fix.** If the source maps the header, and both identity columns have one collation, every read gives an item the id of the header that the database joins to it. An event has only the item's own spelling. So before each commit, `IdSpellingCheck` looks up the ids of changed items, and of new and deleted headers (a model tester showed that a respelled header lost its items without the latter), and a different spelling resynchronizes the source.
 
 | Option | Verdict |
 |---|---|
@@ -18,4 +18,4 @@
 
 **What remains.** The lookup sees the present header. If that has been deleted since, a lagging mirror's intermediate version can omit the change. A source without the header cannot look it up.
 
-**Test.** `CollatedIdTest`. It was not run without the fix.
+**Test.** `CollatedIdTest`. It failed without the fix. Its case of a respelled header was not run without that one.

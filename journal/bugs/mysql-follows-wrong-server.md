@@ -13,6 +13,8 @@
 
 **What remains.** Without that grant, and with the real primary down or not listed, a stopped MariaDB replica is followed. `config check` warns of it. No variable tells it from a promoted server: `Slave_heartbeat_period` keeps its value after `RESET SLAVE ALL`. A first attempt demanded the grant once the server had replicated, which stopped correctly configured sources at their first failover.
 
+The first version made a source stale while a replica was at `max_connections`, as a model tester showed. The probe now keeps a spare session there.
+
 **Cost.** Four connections a second to each host, and one more query for each barrier. A promoted server needs `RESET REPLICA ALL`. A source whose server has replicated without logging resynchronizes once at the upgrade.
 
-**Tests.** `ServerRoleTest` and `ContinuityTest` of the MySQL store. It was not run without the fix.
+**Tests.** `ServerRoleTest` and `ContinuityTest` of the MySQL store. `ServerRoleTest` failed without the fixes, except for the case of the spare session, which was not run without it.

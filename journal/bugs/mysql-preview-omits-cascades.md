@@ -8,6 +8,6 @@
 
 **Fix.** `AffectedDataFinder` follows both kinds of action through all levels. It follows a cycle of foreign keys once, so its count there is a lower bound.
 
-**Test.** `AmendmentTest.listsEveryLevelOfACascadeAndTheActionsOfAnUpdate` of the MySQL store. It was not run without the fix.
+**Test.** `AmendmentTest.listsEveryLevelOfACascadeAndTheActionsOfAnUpdate` of the MySQL store. It failed without the fix.
 
 **What cannot be listed.** Without `REFERENCES`, the server hides the foreign keys of other tables, and no cascade leaves a trace in the session. The preview then has an entry with a `row_count` of 0 that names the grant. The session's counters show how many rows triggers change, but not their tables. Only the binary log names those, and a preview that is rolled back writes none. In both cases the preview says that data is affected, and a move is refused.

@@ -10,4 +10,4 @@
 
 **What remains.** A table of the same name on another server is refused too. A cascade that is missing from the log, and a trigger that writes another source's column of a table that both map, are not seen.
 
-**Test.** `AmendmentTest.refusesATriggerThatWritesTheTableOfAnotherLiveSource` of the MySQL store. It was not run without the fix.
+**Test.** `AmendmentTest.refusesATriggerThatWritesTheTableOfAnotherLiveSource` of the MySQL store. It failed without the fix.

@@ -331,6 +331,15 @@ class AmendmentTest {
       try (OwnerWriter.Transaction transaction = writer.beginTransaction(create.id())) {
         assertThat(transaction.listAffectedData(create)).isEmpty();
         assertThat(transaction.isReversible(create)).isEqualTo(number == 1);
+        transaction.markExistingDocument();
+        if (number == 1) {
+          transaction.writeRowsWithEffects(create.rows());
+        } else {
+          assertRefusal(
+              () -> transaction.writeRowsWithEffects(create.rows()),
+              ErrorCode.INVALID_REQUEST,
+              "AUTO_INCREMENT");
+        }
       }
     }
     source.execute("INSERT INTO orders (amount) VALUES (30)");

@@ -39,6 +39,9 @@ class CollatedIdTest {
       assertResynchronizes(source);
       assertThat(source.readMirror())
           .containsExactly("ABC|10", "ABC|1|8", "ABC|3|9", "DEF|20", "DEF|1|8", "x|1", "x|1|1");
+      source.execute("UPDATE orders SET id = 'def' WHERE id = 'DEF'");
+      assertResynchronizes(source);
+      assertThat(source.readMirror()).contains("def|20", "def|1|8");
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.docfed.store.mysql.TestServer.Product;
+import io.docfed.store.mysql.protocol.MysqlConnection;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -91,9 +92,25 @@ class ServerRoleTest {
   }
 
   @Test
+  void staysFreshWhileAReplicaAdmitsNoNewSession() throws Exception {
+    try (TestServer replica = TestServer.create(Product.MARIADB, "--read-only");
+        MysqlConnection administrator = replica.connect("mysql");
+        TestSource source = TestSource.loadOrders(TestServer.getShared(Product.MARIADB), "")) {
+      configureHosts(source, source.server.getPort(), replica.getPort());
+      source.load();
+      assertThat(source.getStream().verifyPrimary().join()).isTrue();
+      administrator.execute(
+          "UPDATE global_priv SET priv = json_set(priv, '$.account_locked', true); FLUSH PRIVILEGES");
+      assertThatThrownBy(() -> replica.connect("mysql")).hasMessageContaining("locked");
+      assertThat(source.getStream().verifyPrimary().join()).isTrue();
+      assertThat(source.getStream().verifyPrimary().join()).isTrue();
+    }
+  }
+
+  @Test
   void waitsForNoSilentHostWhileItStreams() throws Exception {
     List<Socket> accepted = new CopyOnWriteArrayList<>();
-    try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+    try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
         TestSource source = TestSource.loadOrders(TestServer.getShared(Product.MARIADB), "")) {
       Thread.startVirtualThread(
           () -> {

@@ -191,6 +191,7 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
   public void writeRowsWithEffects(List<RowChange> changes) {
     call(
         session -> {
+          checkCounter(session, changes);
           List<RowChange> remaining = changes;
           if (!moveRemovals.isEmpty()
               && changes.stream().anyMatch(change -> change.after() == null)) {
@@ -210,6 +211,20 @@ final class MysqlTransaction implements OwnerWriter.Transaction {
           }
           return true;
         });
+  }
+
+  /** After a moved id, the owner would generate those of its partition, unless they interleave. */
+  private void checkCounter(MysqlConnection session, List<RowChange> changes) throws IOException {
+    WrittenTable header = tables.getFirst();
+    if (isExistingDocument
+        && header.table().isHeader()
+        && header.table().columns().getFirst().isAutoIncrement()
+        && header.mayAdvanceCounter(session, new DocumentChange(id, changes))
+        && session.queryText("SELECT @@global.auto_increment_increment").equals("1")) {
+      throw writer.createRefusal(
+          "the moved id would advance the AUTO_INCREMENT counter of %s into the ids of another partition"
+              .formatted(header.table().definition().name()));
+    }
   }
 
   private void executeWrites(MysqlConnection session, List<RowChange> changes) throws IOException {

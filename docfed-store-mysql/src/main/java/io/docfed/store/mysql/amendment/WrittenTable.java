@@ -27,6 +27,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record WrittenTable(
     MappedTable table, @Nullable String deleteCascade, Map<Integer, String> updateCascades) {
+  private static final Pattern COUNTER =
+      Pattern.compile(
+          "^\\) (?:/\\*.*?\\*/ )*ENGINE=\\w+ AUTO_INCREMENT=([0-9]+)", Pattern.MULTILINE);
+
   private ColumnEncoder getEncoder(int index) {
     return new ColumnEncoder(
         RowMapper.listColumns(table.mapping()).get(index), table.columns().get(index));
@@ -164,15 +170,18 @@ public record WrittenTable(
         largestValue = largestValue.max(new BigDecimal(literal));
       }
     }
-    return largestValue.signum() > 0
-        && connection
-            .queryRows(
-                "SELECT 1 FROM %s WHERE %s >= %s LIMIT 1"
-                    .formatted(
-                        table.definition().name(),
-                        column.getSqlName(),
-                        largestValue.toPlainString()))
-            .isEmpty();
+    return largestValue.signum() > 0 && largestValue.compareTo(readCounter(connection)) >= 0;
+  }
+
+  /** MySQL's information_schema caches the counter. The definition omits a counter of 1. */
+  private BigDecimal readCounter(MysqlConnection connection) throws IOException {
+    Matcher counter =
+        COUNTER.matcher(
+            connection
+                .queryRows("SHOW CREATE TABLE " + table.definition().name())
+                .getFirst()
+                .getText(1));
+    return counter.find() ? new BigDecimal(counter.group(1)) : BigDecimal.ONE;
   }
 
   /** Returns the literals that an insert or an update sets, by the SQL names of their columns. */

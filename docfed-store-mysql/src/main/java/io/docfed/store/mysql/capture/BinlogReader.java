@@ -19,8 +19,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class BinlogReader implements AutoCloseable {
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(1);
-
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
-  private static final int SHUTDOWN_ERROR = 1053;
 
   /** A file or an offset that the log lacks, or a damaged event. */
   private static final int UNREADABLE_LOG_ERROR = 1236;
@@ -139,28 +136,20 @@ final class BinlogReader implements AutoCloseable {
         database.source(),
         new PrimaryProbe(
             database.endpoint().hosts().stream()
-                .<PrimaryProbe.RoleReader>map(host -> () -> queryRole(host.toString()))
+                .map(
+                    host ->
+                        new MysqlRoleReader(
+                            database.endpoint(), host, session -> readServerId(session, host)))
                 .toList()),
         lockName,
         database::createUnreachable);
   }
 
-  private PrimaryProbe.Answer queryRole(String host) {
-    try (MysqlConnection session =
-        MysqlConnection.open(
-            database.endpoint(),
-            HostAndPort.fromString(host),
-            PROBE_TIMEOUT,
-            Deadline.createUnlimited())) {
-      String serverId =
-          Sessions.isReplica(session) ? null : hasSameServer(session) ? lockName : host;
-      return new PrimaryProbe.Answer(host, serverId, null, false);
-    } catch (IOException e) {
-      boolean isRunning =
-          e instanceof SSLHandshakeException
-              || (e instanceof ServerException refusal && refusal.getNumber() != SHUTDOWN_ERROR);
-      return new PrimaryProbe.Answer(host, null, e, isRunning);
-    }
+  private Optional<String> readServerId(MysqlConnection session, HostAndPort host)
+      throws IOException {
+    return Sessions.isReplica(session)
+        ? Optional.empty()
+        : Optional.of(hasSameServer(session) ? lockName : host.toString());
   }
 
   private boolean hasSameServer(MysqlConnection session) throws IOException {

@@ -2,12 +2,14 @@ package io.docfed.store.mysql.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.docfed.model.change.RowKey;
 import io.docfed.model.id.DocumentId;
 import io.docfed.model.id.IdList;
 import io.docfed.source.capture.ChangeEvent;
 import io.docfed.source.capture.ContinuityException;
 import io.docfed.store.mysql.MappedTable;
+import io.docfed.store.mysql.catalog.Column;
 import io.docfed.store.mysql.protocol.MysqlConnection;
 import java.io.IOException;
 import java.util.HashSet;
@@ -25,6 +27,7 @@ final class IdSpellingCheck {
   private final List<MappedTable> itemTables;
   private final Set<DocumentId> itemIds = new HashSet<>();
   private final Set<DocumentId> newHeaderIds = new HashSet<>();
+  private final Set<DocumentId> deletedHeaderIds = new HashSet<>();
 
   /** The update of a key is a delete and an upsert. */
   private boolean followsDelete;
@@ -35,20 +38,22 @@ final class IdSpellingCheck {
 
   void addEvent(ChangeEvent event) {
     if (event instanceof ChangeEvent.Upsert upsert) {
-      addKey(upsert.key(), upsert.isInsert() || followsDelete);
+      if (!upsert.key().isHeader() || upsert.isInsert() || followsDelete) {
+        addKey(upsert.key(), newHeaderIds);
+      }
     } else if (event instanceof ChangeEvent.Delete delete) {
-      addKey(delete.key(), false);
+      addKey(delete.key(), deletedHeaderIds);
     }
     followsDelete = event instanceof ChangeEvent.Delete;
   }
 
-  private void addKey(RowKey key, boolean isNew) {
+  private void addKey(RowKey key, Set<DocumentId> headerIds) {
     DocumentId id = key.id();
     if (id == null || itemTables.isEmpty()) {
       return;
     }
-    if (key.isHeader() && isNew) {
-      newHeaderIds.add(id);
+    if (key.isHeader()) {
+      headerIds.add(id);
     } else if (itemTables.stream()
         .anyMatch(table -> table.getFragmentIndex() == key.fragmentIndex())) {
       itemIds.add(id);
@@ -56,7 +61,7 @@ final class IdSpellingCheck {
   }
 
   boolean isFull() {
-    return itemIds.size() + newHeaderIds.size() >= MAX_ID_COUNT;
+    return itemIds.size() + newHeaderIds.size() + deletedHeaderIds.size() >= MAX_ID_COUNT;
   }
 
   /** Checks and forgets the added events. Reads must already see their transactions. */
@@ -64,8 +69,8 @@ final class IdSpellingCheck {
     if (!itemIds.isEmpty()) {
       MappedTable header = requireNonNull(itemTables.getFirst().collatedJoin()).header();
       // The first lookup removes the ids that a header spells alike.
-      itemIds.removeAll(readHeaderIds(connection, header, itemIds));
-      checkSpelling(itemIds.isEmpty() || readHeaderIds(connection, header, itemIds).isEmpty());
+      itemIds.removeAll(readStoredIds(connection, header, itemIds));
+      checkSpelling(itemIds.isEmpty() || readStoredIds(connection, header, itemIds).isEmpty());
       itemIds.clear();
     }
     for (MappedTable items : newHeaderIds.isEmpty() ? List.<MappedTable>of() : itemTables) {
@@ -79,24 +84,31 @@ final class IdSpellingCheck {
       checkSpelling(connection.queryRows(query).isEmpty());
     }
     newHeaderIds.clear();
+    // The mirror has hidden these items under the deleted id, where no later header finds them.
+    for (MappedTable items : deletedHeaderIds.isEmpty() ? List.<MappedTable>of() : itemTables) {
+      checkSpelling(
+          deletedHeaderIds.containsAll(readStoredIds(connection, items, deletedHeaderIds)));
+    }
+    deletedHeaderIds.clear();
   }
 
-  private static Set<DocumentId> readHeaderIds(
-      MysqlConnection connection, MappedTable header, Set<DocumentId> ids) throws IOException {
-    Set<DocumentId> headerIds = new HashSet<>();
+  /** Returns the table's own spellings of the ids. */
+  private static Set<DocumentId> readStoredIds(
+      MysqlConnection connection, MappedTable table, Set<DocumentId> ids) throws IOException {
+    Set<DocumentId> storedIds = new HashSet<>();
     connection.execute(
         "SELECT %s FROM %s WHERE %s"
             .formatted(
-                header.columns().getFirst().formatSelection(),
-                header.definition().name(),
-                header.matchIds(IdList.copyOf(ids))),
+                String.join(", ", Lists.transform(table.listKeyColumns(), Column::formatSelection)),
+                table.definition().name(),
+                table.matchIds(IdList.copyOf(ids))),
         row -> {
-          DocumentId id = header.mapper().decodeKey(row.cells()).id();
+          DocumentId id = table.mapper().decodeKey(row.cells()).id();
           if (id != null) {
-            headerIds.add(id);
+            storedIds.add(id);
           }
         });
-    return headerIds;
+    return storedIds;
   }
 
   private static void checkSpelling(boolean isSpelledAlike) {

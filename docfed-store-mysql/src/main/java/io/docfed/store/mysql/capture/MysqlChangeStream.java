@@ -272,6 +272,7 @@ final class MysqlChangeStream implements ChangeStream {
 
   @Override
   public void close() {
+    primaryCheck.releaseConnections();
     reader.close();
     tableReader.close();
     decoder.close();
