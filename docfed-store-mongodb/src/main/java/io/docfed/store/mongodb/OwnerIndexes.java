@@ -15,7 +15,6 @@ import java.util.Set;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
-import org.bson.BsonValue;
 
 /** The indexes of one of the owner's collections, as far as they can refuse a row. */
 final class OwnerIndexes {
@@ -88,21 +87,20 @@ final class OwnerIndexes {
   }
 
   /**
-   * Throws INVALID_REQUEST if a text or geospatial index refuses one of the rows, and SOURCE_ERROR
-   * if the collection has an index that is not allowed.
+   * Throws INVALID_REQUEST if an index refuses one of the rows, and SOURCE_ERROR if the collection
+   * has an index that is not allowed.
    *
    * @param rowInserter fills the collection dryRunName, which has those indexes
    */
   void checkRows(String dryRunName, Runnable rowInserter) {
     indexes.forEach(index -> ManagedSetup.checkIndex(database, fragment, index));
-    BsonArray specialIndexes =
+    BsonArray dryRunIndexes =
         new BsonArray(
             indexes.stream()
-                .filter(
-                    index ->
-                        index.getDocument("key").values().stream().anyMatch(BsonValue::isString))
+                .filter(index -> !coversOnlyKey(index))
+                .map(OwnerIndexes::removeUniqueness)
                 .toList());
-    if (specialIndexes.isEmpty()) {
+    if (dryRunIndexes.isEmpty()) {
       return;
     }
     database.getCollection(dryRunName).drop();
@@ -110,7 +108,7 @@ final class OwnerIndexes {
         .getDatabase()
         .runCommand(
             new BsonDocument("createIndexes", new BsonString(dryRunName))
-                .append("indexes", specialIndexes));
+                .append("indexes", dryRunIndexes));
     try {
       rowInserter.run();
     } catch (MongoCommandException e) {
@@ -118,5 +116,25 @@ final class OwnerIndexes {
     } finally {
       database.getCollection(dryRunName).drop();
     }
+  }
+
+  /**
+   * An ascending or descending index accepts every _id, identity and item key: they are scalars.
+   */
+  private boolean coversOnlyKey(BsonDocument index) {
+    return index.getDocument("key").entrySet().stream()
+        .allMatch(
+            entry ->
+                !entry.getValue().isString()
+                    && (entry.getKey().equals(SideCollections.ID)
+                        || fragment.listSortPaths().contains(entry.getKey())));
+  }
+
+  /** An allowed unique index contains the key, whose duplicates the import reports itself. */
+  private static BsonDocument removeUniqueness(BsonDocument index) {
+    BsonDocument copy = index.clone();
+    copy.remove("unique");
+    copy.remove("prepareUnique");
+    return copy;
   }
 }

@@ -73,6 +73,13 @@ class OwnerDocumentTest extends PaymentsFixture {
     store.checkImport(importId, List.of());
   }
 
+  private static void stageItem(Store store, String importId, Row item) {
+    stage(
+        store,
+        importId,
+        List.of(new Document(DocumentId.of(1), List.of(List.of(), List.of(item)))));
+  }
+
   private void assertDocuments(String... expected) {
     assertThat(
             payments
@@ -136,6 +143,20 @@ class OwnerDocumentTest extends PaymentsFixture {
     }
     assertThat(payments.countDocuments()).isEqualTo(4);
     assertThat(payments.countDocuments(Filters.exists("note"))).isZero();
+  }
+
+  @Test
+  void refusesImportOfParallelArraysThatACompoundIndexRefuses() {
+    payments.createIndex(Indexes.ascending("tags", "colors"));
+    try (Store store = open("payments: {number: BIGINT, tags: 'JSON?', colors: 'JSON?'}")) {
+      stageItem(store, "first", Row.of(1L, "[1]", "[2]"));
+      assertFails(
+          () -> store.checkImport("first", List.of()), ErrorCode.INVALID_REQUEST, "error 171");
+      stageItem(store, "second", Row.of(1L, "[1]", null));
+      store.checkImport("second", List.of());
+      store.write(createAttach(2, "second"));
+    }
+    assertThat(payments.countDocuments()).isEqualTo(1);
   }
 
   @Test
