@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  * The memory that requests have reserved, by user. Thread-safe.
  *
  * <p>A user may hold only a multiple of what stays free, so the share of each shrinks as more users
- * compete, and no user can take all of it. Bulk work also leaves a quarter to interactive work.
+ * compete, and no user can take all of it. Bulk work also leaves a quarter to interactive work, and
+ * its multiple applies to the rest.
  *
  * <p>Responses arrive before a request can wait for a reservation. So only 8/11 of the budget is
  * reservable, and the rest is a headroom for responses and for the bytes of waiting reservations.
@@ -60,19 +61,25 @@ final class MemoryBudget {
   }
 
   boolean tryReserve(String user, long byteCount, boolean bulk) {
-    return bulk
-        ? tryReserve(user, byteCount, reservableBytes / 4, BULK_MULTIPLE_OF_FREE)
-        : tryReserve(user, byteCount, 0, INTERACTIVE_MULTIPLE_OF_FREE);
+    return tryReserve(user, byteCount, 0, bulk);
   }
 
-  private synchronized boolean tryReserve(
-      String user, long byteCount, long minFreeBytes, int multipleOfFree) {
+  /** The multiple exempts a bulk request's own bytes, so that it can reach maxRequestBytes. */
+  private boolean tryReserve(String user, long byteCount, long heldBytes, boolean bulk) {
+    return bulk
+        ? tryReserveShare(
+            user, byteCount, heldBytes + byteCount, reservableBytes / 4, BULK_MULTIPLE_OF_FREE)
+        : tryReserveShare(user, byteCount, 0, 0, INTERACTIVE_MULTIPLE_OF_FREE);
+  }
+
+  private synchronized boolean tryReserveShare(
+      String user, long byteCount, long exemptBytes, long minFreeBytes, int multipleOfFree) {
     if (byteCount > Math.max(0, getFreeBytesWithHeadroom())) {
       return false;
     }
-    long freeBytes = reservableBytes - reservedBytes - byteCount;
-    long userBytes = reservedBytesByUser.getOrDefault(user, 0L) + byteCount;
-    boolean fits = freeBytes >= minFreeBytes && userBytes / multipleOfFree <= freeBytes;
+    long freeBytes = reservableBytes - reservedBytes - byteCount - minFreeBytes;
+    long userBytes = reservedBytesByUser.getOrDefault(user, 0L) + byteCount - exemptBytes;
+    boolean fits = freeBytes >= 0 && userBytes / multipleOfFree <= freeBytes;
     if (fits) {
       adjust(user, byteCount);
     }
@@ -81,19 +88,22 @@ final class MemoryBudget {
 
   /** Lets a response that has started grow into memory that new requests must leave free. */
   boolean tryExtendRetained(String user, long byteCount) {
-    return byteCount == 0 || tryReserve(user, byteCount, 0, RETAINED_MULTIPLE_OF_FREE);
+    return byteCount == 0 || tryReserveShare(user, byteCount, 0, 0, RETAINED_MULTIPLE_OF_FREE);
   }
 
   /**
    * Waits until the reservation fits or the timeout ends, and returns whether it was made. A caller
    * may already hold the bytes, so none waits once others wait for a quarter of the budget.
+   *
+   * @param heldBytes what the calling request has reserved so far
    */
-  synchronized boolean reserve(String user, long byteCount, boolean bulk, Duration timeout) {
+  synchronized boolean reserve(
+      String user, long byteCount, long heldBytes, boolean bulk, Duration timeout) {
     if (waitingBytes >= reservableBytes / 4) {
-      return tryReserve(user, byteCount, bulk);
+      return tryReserve(user, byteCount, heldBytes, bulk);
     }
     long endNanos = System.nanoTime() + timeout.toNanos();
-    while (!tryReserve(user, byteCount, bulk)) {
+    while (!tryReserve(user, byteCount, heldBytes, bulk)) {
       long remainingNanos = endNanos - System.nanoTime();
       if (remainingNanos <= 0) {
         return false;

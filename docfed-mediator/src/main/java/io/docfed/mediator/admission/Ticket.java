@@ -140,8 +140,10 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
 
   private void reserveMemory(long byteCount, Duration timeout) {
     long missingBytes;
+    long heldBytes;
     boolean isNearRetained;
     synchronized (this) {
+      heldBytes = reservedBytes;
       missingBytes = Math.max(0, usedBytes + byteCount - reservedBytes);
       isNearRetained = usedBytes + byteCount < retainedBytes + retainedBytes / 2;
       if (usedBytes + byteCount > memory.getMaxRequestBytes()) {
@@ -149,7 +151,7 @@ public final class Ticket implements ResourceGovernor, AutoCloseable {
       }
     }
     if (!(isNearRetained && memory.tryExtendRetained(user, missingBytes))
-        && !memory.reserve(user, missingBytes, isBulk(), timeout)) {
+        && !memory.reserve(user, missingBytes, heldBytes, isBulk(), timeout)) {
       throw createOverloaded(
           "the mediator's memory budget is exhausted: user %s could not reserve memory within %d ms"
               .formatted(user, timeout.toMillis()));

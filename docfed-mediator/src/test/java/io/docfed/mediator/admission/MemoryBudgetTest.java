@@ -52,7 +52,7 @@ class MemoryBudgetTest {
   /** Returns once the reservation waits or has ended. */
   private FutureTask<Boolean> startReservation(long byteCount) throws InterruptedException {
     FutureTask<Boolean> result =
-        new FutureTask<>(() -> budget.reserve("user", byteCount, false, Duration.ofMinutes(5)));
+        new FutureTask<>(() -> budget.reserve("user", byteCount, 0, false, Duration.ofMinutes(5)));
     Thread thread = Thread.ofPlatform().daemon().start(result);
     while (!result.isDone() && thread.getState() != Thread.State.TIMED_WAITING) {
       Thread.sleep(1);

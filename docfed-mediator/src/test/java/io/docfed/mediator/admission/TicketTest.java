@@ -116,6 +116,45 @@ class TicketTest {
   }
 
   @Test
+  void idleBulkQueriesOfOneUserLeaveBulkMemoryToOthers() {
+    assertThatThrownBy(
+            () -> {
+              for (int count = 0; count < 100; count++) {
+                createIdleBulkQuery("a").reserveMemoryNow(25);
+              }
+            })
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThat(admission.getReservedBytes()).isEqualTo(550);
+
+    createIdleBulkQuery("b").reserveMemoryNow(150);
+    assertThat(admission.getReservedBytes()).isEqualTo(700);
+  }
+
+  @Test
+  void singleBulkQueryCanReserveHalfOfTheBudget() {
+    AdmissionController controller =
+        new AdmissionController(
+            AdmissionLimits.createForBudget(1, 1, 1, 1100), () -> false, pool, () -> 0);
+    Ticket ticket = controller.createQueryTicket("a");
+    ticket.enqueue();
+    ticket.recordOutput(Ticket.BULK_OUTPUT_BYTES + 1);
+    assertThat(ticket.isBulk()).isTrue();
+
+    ticket.reserveMemoryNow(500);
+    ticket.reserveMemoryNow(50);
+
+    assertThat(controller.getReservedBytes()).isEqualTo(550);
+  }
+
+  private Ticket createIdleBulkQuery(String user) {
+    Ticket ticket = enqueueQuery(user);
+    ticket.recordOutput(Ticket.BULK_OUTPUT_BYTES + 1);
+    assertThat(ticket.isBulk()).isTrue();
+    ticket.suspend();
+    return ticket;
+  }
+
+  @Test
   void requestsAndOtherConsumersTogetherStayWithinThePool() {
     MemoryPool other = pool.createChild(2 * BUDGET_BYTES);
     Ticket ticket = enqueueQuery("a");
