@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowMapper<T> {
   private static final String PROBLEM_LOCATION = "`docfed config check --values`";
 
+  /** Bound only by the value check, whose caller has the database's own credentials. */
+  static final ScopedValue<Boolean> QUOTES_VALUES = ScopedValue.newInstance();
+
   /** Converts the values of one column. */
   public interface Decoder<T> {
     /** Throws a {@link StoredValueException} for a value that has no counterpart. */
@@ -113,7 +116,9 @@ public final class RowMapper<T> {
           values[fieldIndex] = toStoredValue(row, index);
         }
       } catch (StoredValueException e) {
-        problems.put(fieldIndex, e.redact(PROBLEM_LOCATION).getMessage());
+        problems.put(
+            fieldIndex,
+            (QUOTES_VALUES.orElse(false) ? e : e.redact(PROBLEM_LOCATION)).getMessage());
       }
     }
     return omittedFields.isEmpty() && problems.isEmpty()

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class TableScan<C> implements AutoCloseable {
   /** A smaller part of a table does not repay its connection. */
   public static final long MIN_PART_BYTES = 8 << 20;
-
-  private static final int MAX_REPORTED_ROWS = 20;
 
   /** A table that can be read in the order of a unique index. */
   public interface Table<C> {
@@ -102,23 +99,17 @@ public final class TableScan<C> implements AutoCloseable {
     return scans;
   }
 
-  /** Runs the scan, and describes the first invalid rows. */
+  /** Runs the whole scan in this thread, and describes each field's invalid values, unredacted. */
   public List<String> listInvalidRows() {
-    List<String> descriptions = new ArrayList<>();
-    BiConsumer<RowKey, CapturedRow> collector =
-        (key, row) -> {
-          if (!row.problemsByField().isEmpty() && descriptions.size() < MAX_REPORTED_ROWS) {
-            descriptions.add(
-                "%s (in document %s)"
-                    .formatted(
-                        row.problemsByField().values().iterator().next(),
-                        Objects.requireNonNullElse(key.id(), key.unmappedText())));
-          }
-        };
-    for (boolean hasNext = true; hasNext && descriptions.size() < MAX_REPORTED_ROWS; ) {
-      hasNext = scanNextRanges(List.of(collector));
-    }
-    return descriptions;
+    InvalidValueReport report = new InvalidValueReport();
+    ScopedValue.where(RowMapper.QUOTES_VALUES, true)
+        .run(
+            () -> {
+              for (boolean hasNext = true; hasNext; ) {
+                hasNext = scanNextRanges(List.of(report::addRow));
+              }
+            });
+    return report.formatLines();
   }
 
   @Override
