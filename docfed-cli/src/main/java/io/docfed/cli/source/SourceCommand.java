@@ -2,6 +2,7 @@ package io.docfed.cli.source;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.base.Suppliers;
 import io.docfed.cli.io.CommandException;
 import io.docfed.source.inspect.FederationDrafter;
 import io.docfed.source.mapping.StoreOptions;
@@ -77,7 +78,10 @@ public final class SourceCommand {
     FederationDrafter.Draft draft =
         isMysql
             ? MysqlInspector.inspect(url, user, password, choice, options)
-            : DatabaseInspector.inspect(new Endpoint(url, user, password), choice, options);
+            : DatabaseInspector.inspect(
+                new Endpoint(url, user, password == null ? null : Suppliers.ofInstance(password)),
+                choice,
+                options);
     draft.notes().forEach(note -> System.out.println("# " + note.replaceAll("\\R", " ")));
     System.out.print(
         YAMLMapper.builder()

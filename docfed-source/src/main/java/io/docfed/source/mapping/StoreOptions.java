@@ -1,5 +1,7 @@
 package io.docfed.source.mapping;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /**
  * A mapping within a source's {@code store.options}. Every accessor throws SOURCE_ERROR with the
@@ -178,6 +182,27 @@ public final class StoreOptions {
                         () ->
                             createError(
                                 name + "_env", "the variable " + variable + " is not set")));
+  }
+
+  /**
+   * Like {@link #findSecret}, but each call of the supplier reads the secret again, so that it can
+   * be rotated. While its file is unreadable, the supplier returns the last value.
+   */
+  public Optional<Supplier<String>> findSecretSupplier(String name) {
+    return findSecret(name)
+        .map(
+            initialValue -> {
+              AtomicReference<String> lastValue = new AtomicReference<>(initialValue);
+              return () -> {
+                try {
+                  String value = findSecret(name).orElseThrow();
+                  lastValue.set(value);
+                  return value;
+                } catch (DocfedException _) {
+                  return requireNonNull(lastValue.get());
+                }
+              };
+            });
   }
 
   /** Returns the file's first line. */

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 
 /** A live source's {@code store.options}, and the errors that name the source. */
@@ -40,7 +41,7 @@ public record MysqlDatabase(
   public static MysqlDatabase read(Schema schema, Source liveSource) {
     Source source = LiveSources.toDatabaseSource(liveSource);
     StoreOptions options = StoreOptions.of(source);
-    String password = options.findSecret("password").orElse("");
+    Supplier<String> password = options.findSecretSupplier("password").orElse(() -> "");
     options.checkKeys(
         List.of(
             "url",
@@ -62,13 +63,13 @@ public record MysqlDatabase(
   /** Returns the tables that a live source maps, in lower case. It reads none of its secrets. */
   public static List<TableName> listTableNames(Schema schema, Source liveSource) {
     Source source = LiveSources.toDatabaseSource(liveSource);
-    String databaseName = readEndpoint(source, "").databaseName();
+    String databaseName = readEndpoint(source, () -> "").databaseName();
     return FragmentMapping.readAll(schema, source, true).stream()
         .map(mapping -> TableName.parse(mapping.name(), databaseName).toLowerCase())
         .toList();
   }
 
-  private static Endpoint readEndpoint(Source source, String password) {
+  private static Endpoint readEndpoint(Source source, Supplier<String> password) {
     StoreOptions options = StoreOptions.of(source);
     try {
       return Endpoint.parse(

@@ -56,7 +56,7 @@ public final class MysqlInspector implements InspectedDatabase {
   /** The reason never quotes a secret. */
   public static Optional<String> findUrlProblem(String url) {
     try {
-      var _ = Endpoint.parse(url, "", "");
+      var _ = Endpoint.parse(url, "", () -> "");
       return Optional.empty();
     } catch (IllegalArgumentException e) {
       return Optional.of(String.valueOf(e.getMessage()));
@@ -70,7 +70,7 @@ public final class MysqlInspector implements InspectedDatabase {
       @Nullable String password,
       FederationDrafter.Choice choice,
       Map<String, Object> storeOptions) {
-    Endpoint endpoint = Endpoint.parse(url, user, Objects.requireNonNullElse(password, ""));
+    Endpoint endpoint = Endpoint.parse(url, user, () -> Objects.requireNonNullElse(password, ""));
     String settings =
         Sessions.READ_SETTINGS + "; USE " + SqlText.quoteName(endpoint.databaseName());
     try (MysqlConnection connection =

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.docfed.source.capture.OwnerDatabase;
 import io.docfed.store.mysql.TestServer.Product;
 import io.docfed.store.mysql.protocol.Endpoint;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,6 +59,44 @@ class PrerequisitesTest {
       source.assertMirrorEqualsOrders();
       assertThat(source.getStream().checkRetainedBytes()).isZero();
       assertThat(source.getDatabase().releaseResources()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void newConnectionsUseARotatedPassword(Product product) throws Exception {
+    try (TestSource source =
+        new TestSource(
+            TestServer.getShared(product), TestSource.ORDER_TABLES, TestSource.ORDER_SCHEMA, "")) {
+      source.configure("", createAccount(source) + "'");
+      applyPrintedStatements(source);
+      OwnerDatabase database = source.getDatabase();
+      Files.writeString(source.server.getDirectory().resolve("password"), "rotated");
+      source.execute("ALTER USER %s@'%%' IDENTIFIED BY 'rotated'".formatted(source.databaseName));
+      assertThat(database.checkPrerequisites(false)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void valueCheckShowsAndCountsTheInvalidValuesOfEachField(Product product) throws Exception {
+    String rows =
+        IntStream.rangeClosed(1, 30)
+            .mapToObj("(%d, 9000000000, 1)"::formatted)
+            .collect(Collectors.joining(", "));
+    try (TestSource source =
+        new TestSource(
+            TestServer.getShared(product),
+            "CREATE TABLE orders (id int PRIMARY KEY, a bigint NOT NULL, b bigint NOT NULL);"
+                + " INSERT INTO orders VALUES %s, (31, 1, 8000000000)".formatted(rows),
+            "identity: {id: BIGINT}, fields: {a: INTEGER, b: INTEGER}",
+            "")) {
+      assertThat(source.getDatabase().checkPrerequisites(true))
+          .hasSize(22)
+          .anyMatch(line -> line.contains("9000000000") && line.endsWith("(in document 1)"))
+          .anyMatch(line -> line.startsWith("30 rows"))
+          .anyMatch(line -> line.contains("8000000000") && line.endsWith("(in document 31)"))
+          .noneMatch(line -> line.contains("shows the data"));
     }
   }
 
@@ -139,7 +180,7 @@ class PrerequisitesTest {
           {"mysql://127.0.0.1/shop?sslmode=prefer", "verify-full"},
           {"mysql://127.0.0.1", Endpoint.URL_FORM}
         }) {
-      assertThatThrownBy(() -> Endpoint.parse(pair[0], "", ""))
+      assertThatThrownBy(() -> Endpoint.parse(pair[0], "", () -> ""))
           .hasMessageContaining(pair[1])
           .hasMessageNotContaining("secret");
     }

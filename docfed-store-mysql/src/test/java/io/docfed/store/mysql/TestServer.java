@@ -165,7 +165,7 @@ public final class TestServer implements AutoCloseable {
   }
 
   private MysqlConnection connect() throws IOException {
-    Endpoint endpoint = Endpoint.parse(getUrl("mysql"), "root", "");
+    Endpoint endpoint = Endpoint.parse(getUrl("mysql"), "root", () -> "");
     return MysqlConnection.open(
         endpoint, endpoint.hosts().getFirst(), Duration.ofMinutes(2), Deadline.createUnlimited());
   }

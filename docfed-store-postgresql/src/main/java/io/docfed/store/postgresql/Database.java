@@ -56,8 +56,7 @@ final class Database implements AutoCloseable {
     this.settings = settings;
     HikariConfig config = new HikariConfig();
     config.setPoolName(settings.shard().getName());
-    config.setJdbcUrl(settings.endpoint().getDriverUrl());
-    config.setDataSourceProperties(settings.endpoint().getProperties());
+    config.setDataSource(settings.endpoint().createDataSource());
     config.setMaximumPoolSize(settings.poolSize());
     config.setMinimumIdle(0);
     config.setConnectionTimeout(CONNECTION_TIMEOUT_MILLIS);

@@ -11,12 +11,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
+import org.postgresql.ds.PGSimpleDataSource;
 
-/** The address of a database and the login to it. */
-public record Endpoint(String url, @Nullable String user, @Nullable String password) {
+/**
+ * The address of a database and the login to it.
+ *
+ * @param password is called for each new connection
+ */
+public record Endpoint(String url, @Nullable String user, @Nullable Supplier<String> password) {
   private static final int CONNECT_TIMEOUT_SECONDS = 4;
 
   /** Returns why the text is not an acceptable JDBC URL. The reason never quotes it. */
@@ -52,7 +59,7 @@ public record Endpoint(String url, @Nullable String user, @Nullable String passw
       properties.setProperty("user", user);
     }
     if (password != null) {
-      properties.setProperty("password", password);
+      properties.setProperty("password", password.get());
     }
     properties.setProperty("ApplicationName", "docfed");
     properties.setProperty("connectTimeout", String.valueOf(CONNECT_TIMEOUT_SECONDS));
@@ -124,6 +131,18 @@ public record Endpoint(String url, @Nullable String user, @Nullable String passw
 
   Connection connect() throws SQLException {
     return DriverManager.getConnection(getDriverUrl(), getProperties());
+  }
+
+  /** Returns a data source that reads the password for each connection. */
+  DataSource createDataSource() {
+    return new PGSimpleDataSource() {
+      private static final long serialVersionUID = 1;
+
+      @Override
+      public Connection getConnection() throws SQLException {
+        return connect();
+      }
+    };
   }
 
   @Override

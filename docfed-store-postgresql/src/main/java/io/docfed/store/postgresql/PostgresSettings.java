@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * A shard's {@code store.options}.
@@ -44,7 +45,7 @@ record PostgresSettings(
   static PostgresSettings read(Schema schema, Shard shard) {
     Source source = shard.source();
     StoreOptions options = StoreOptions.of(source);
-    Optional<String> password = options.findSecret("password");
+    Optional<Supplier<String>> password = options.findSecretSupplier("password");
     options.checkKeys(
         List.of(
             "url",

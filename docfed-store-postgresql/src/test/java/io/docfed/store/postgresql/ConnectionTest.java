@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.docfed.model.Deadline;
+import io.docfed.model.DocfedException;
 import io.docfed.model.ErrorCode;
 import io.docfed.model.subquery.Selection;
 import io.docfed.source.store.ReadOptions;
 import io.docfed.source.store.Store;
 import io.docfed.store.postgresql.table.Sql;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
@@ -45,6 +47,40 @@ class ConnectionTest extends ReadOnlyFixture {
     TestSource source = createSource("date", "DATE", "NULL");
     assertFails(
         () -> source.openReadOnly(options), ErrorCode.SOURCE_ERROR, "source shop", expected);
+  }
+
+  @Test
+  void newPooledConnectionsUseARotatedPassword(@TempDir Path directory) throws Exception {
+    TestSource source = createSource("integer", "INTEGER", "1");
+    String role = "reader_" + source.database;
+    source.execute("CREATE ROLE %s LOGIN SUPERUSER PASSWORD 'first'".formatted(role));
+    Path file = Files.writeString(directory.resolve("password"), "first");
+    try (Store store = source.openReadOnly("user: %s, password_file: %s".formatted(role, file))) {
+      Files.writeString(file, "second");
+      source.execute("ALTER ROLE %s PASSWORD 'second'".formatted(role));
+      assertCountsAfterReconnect(source, role, store);
+
+      Files.delete(file);
+      assertCountsAfterReconnect(source, role, store);
+    }
+  }
+
+  /** Retries only while the pool discards terminated connections. */
+  private static void assertCountsAfterReconnect(TestSource source, String role, Store store) {
+    waitUntil(
+        source,
+        "SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_activity WHERE usename = '%s'"
+            .formatted(role));
+    Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+    while (true) {
+      try {
+        assertThat(store.count(Selection.of(), LATEST)).isEqualTo(1);
+        return;
+      } catch (DocfedException e) {
+        assertThat(e).hasMessageNotContaining("password");
+        deadline.check();
+      }
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import io.docfed.model.catalog.Capabilities;
 import io.docfed.model.catalog.Federation;
 import io.docfed.model.config.FederationLoader;
@@ -118,7 +119,7 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
             """
             CREATE TABLE orders (id integer PRIMARY KEY, total numeric); CREATE ROLE visitor LOGIN PASSWORD 'secret';
             CREATE SCHEMA vault; CREATE TABLE vault.scans (id integer PRIMARY KEY)""");
-    Endpoint endpoint = new Endpoint(SERVER.get().getUrl(database), "visitor", "secret");
+    Endpoint endpoint = new Endpoint(SERVER.get().getUrl(database), "visitor", () -> "secret");
     assertThat(DatabaseInspector.inspect(endpoint, FederationDrafter.Choice.NONE, Map.of()).notes())
         .containsExactly(
             "Column orders.total allows more than 18 digits, and was not scanned, so its field is text.");
@@ -244,7 +245,7 @@ class DatabaseInspectorTest extends ReadOnlyFixture {
         new Endpoint(
             server.getUrl(database),
             LocalPostgres.USER,
-            Files.readString(server.getPasswordFile())),
+            Suppliers.ofInstance(Files.readString(server.getPasswordFile()))),
         choice,
         server.getStoreOptions(database));
   }

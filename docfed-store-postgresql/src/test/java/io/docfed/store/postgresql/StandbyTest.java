@@ -3,6 +3,7 @@ package io.docfed.store.postgresql;
 import static io.docfed.store.postgresql.TestSource.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import io.docfed.model.ErrorCode;
 import io.docfed.source.store.Store;
 import java.io.IOException;
@@ -139,7 +140,7 @@ class StandbyTest extends ReadOnlyFixture {
               "jdbc:postgresql://127.0.0.1:%d,127.0.0.1:%d/postgres"
                   .formatted(silent.getLocalPort(), SERVER.get().getPort()),
               LocalPostgres.USER,
-              Files.readString(SERVER.get().getPasswordFile()));
+              Suppliers.ofInstance(Files.readString(SERVER.get().getPasswordFile())));
       try (Connection connection = endpoint.connect()) {
         assertThat(StandbyGuard.isStandby(connection)).isFalse();
       }

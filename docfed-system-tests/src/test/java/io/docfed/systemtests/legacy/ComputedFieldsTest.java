@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
 import io.docfed.source.inspect.FederationDrafter;
 import io.docfed.store.postgresql.DatabaseInspector;
 import io.docfed.store.postgresql.Endpoint;
@@ -74,7 +75,7 @@ class ComputedFieldsTest {
         new Endpoint(
             server.getUrl(DATABASE),
             LocalPostgres.USER,
-            Files.readString(server.getPasswordFile()));
+            Suppliers.ofInstance(Files.readString(server.getPasswordFile())));
     ObjectNode draft =
         Json.MAPPER.valueToTree(
             DatabaseInspector.inspect(

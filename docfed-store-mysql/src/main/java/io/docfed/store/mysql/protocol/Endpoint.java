@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hosts the servers of which one is the primary
  * @param rootCertificateFile null for the JVM's trust store
+ * @param password is called for each new connection
  */
 public record Endpoint(
     List<HostAndPort> hosts,
@@ -28,7 +30,7 @@ public record Endpoint(
     TlsMode tlsMode,
     @Nullable Path rootCertificateFile,
     String user,
-    String password) {
+    Supplier<String> password) {
   public static final String URL_FORM = "mysql://HOST:PORT/DATABASE";
 
   private static final int DEFAULT_PORT = 3306;
@@ -52,7 +54,7 @@ public record Endpoint(
   }
 
   /** Throws an IllegalArgumentException whose message quotes no secret. */
-  public static Endpoint parse(String url, String user, String password) {
+  public static Endpoint parse(String url, String user, Supplier<String> password) {
     if (url.matches("(?is).*([?&]password=|//[^/?]*@).*")) {
       throw new IllegalArgumentException(
           "must hold no password or user@; pass the password in a file or a variable");

@@ -45,7 +45,7 @@ final class Handshake {
     this.channel = channel;
     this.endpoint = endpoint;
     usesTls = endpoint.tlsMode() != Endpoint.TlsMode.DISABLE;
-    password = endpoint.password().getBytes(UTF_8);
+    password = endpoint.password().get().getBytes(UTF_8);
   }
 
   /** Returns the server's version, as its greeting spells it. */
@@ -101,7 +101,7 @@ final class Handshake {
         nonce = WireFormat.readBytes(packet, Math.min(NONCE_BYTES, packet.remaining()));
         channel.writePacket(computeProof(plugin, nonce));
       } else if (packet.get() == PASSWORD_REQUEST) {
-        byte[] terminated = terminateText(endpoint.password());
+        byte[] terminated = terminateText(new String(password, UTF_8));
         channel.writePacket(usesTls ? terminated : encryptForServer(xorBytes(terminated, nonce)));
       }
     }
