@@ -41,3 +41,4 @@ One run of the whole suite beside other builds and clusters, at a load average o
 | MySQL's `RandomHistoryTest`, lock wait timeout | One thread drove three transactions on interleaved ids, and one waited for another's gap lock | 25 seeds with a lock timeout of 1 s: 1 failed on MySQL and 3 on MariaDB, and none after the change | Each session's ids lie between two permanent rows |
 | MongoDB's `LiveStreamTest`, error 388 | The server refused the test's own write of 16 MB as too large for a cache of 256 MB | Not forced. Seen once, at a load average of 150 | The test server's cache is 1 GB |
 | `RollingRestartTest` and `LogMemberEditTest`, "did not answer before the deadline" | `cluster status`, a new process, gave each node 2 s including the connection, and then called a ready node `recovering` | Not forced. Seen at a load average of 190 | It waits 5 s. The second test asserts on the status that it waited for, and not on another |
+| `AdoptionTest`, "No value present" | The wait for a node's state threw while the mediator did not list that node yet | Not forced. Seen once | The wait continues |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -456,9 +457,10 @@ class AdoptionTest {
   private static void waitForState(LocalFederation federation, String node, String state) {
     Polling.waitUntil(
         node + " is " + state,
-        () -> getStatus(federation, node).get("state").asText().equals(state));
+        () -> getStatus(federation, node).path("state").asText().equals(state));
   }
 
+  /** Returns a missing node until the mediator has switched to a definition with that node. */
   private static JsonNode getStatus(LocalFederation federation, String node) {
     return federation
         .getClient(0)
@@ -468,7 +470,7 @@ class AdoptionTest {
         .valueStream()
         .filter(status -> status.get("name").asText().equals(node))
         .findFirst()
-        .orElseThrow();
+        .orElse(MissingNode.getInstance());
   }
 
   private static ApiResponse queryOrders(LocalFederation federation) {

@@ -28,8 +28,10 @@ class FeedContextTest {
   private static Commit.DefinitionChange createChange(
       long version, String fieldName, boolean isReadOnly) {
     String text = FEDERATION.formatted(fieldName, isReadOnly);
-    ClusterFiles files =
-        new ClusterFiles(text, FederationLoader.parse(text), new Topology(List.of()));
+    Topology topology =
+        new Topology(
+            List.of(new Topology.Node("shop", Topology.Role.SOURCE, "shop", 0, "127.0.0.1", 1)));
+    ClusterFiles files = new ClusterFiles(text, FederationLoader.parse(text), topology);
     return new Commit.DefinitionChange(
         LogPosition.createUnverified(10 * version),
         Instant.EPOCH,
