@@ -85,3 +85,18 @@ testInBrowser("a search that was edited after it ran is not saved", async (page)
   await saveSearch(page, "held");
   await waitForText(page.getByRole("alert"), "Run it, and then save it");
 });
+
+testInBrowser(
+  "a saved search can be opened",
+  async (page) => {
+    await openConsole(page, "#/search", (await createUser({ role: "analyst" })).token);
+    await selectCarrier(page, (await createDossier()).carrier);
+    await runSearch(page);
+    await saveSearch(page, "mine");
+    await page.getByRole("status").getByRole("link", { name: "Alerts" }).click();
+    const card = getCard(page, "Saved searches");
+    await waitForText(card, "mine");
+    assert.ok((await card.getByRole("link").count()) > 0);
+  },
+  { isKnownIssue: true },
+);

@@ -243,3 +243,25 @@ testInBrowser("the text field finds words, parts of words and misspellings, and 
   assert.deepEqual(await getResultIds(page), [id]);
   assert.equal(await page.getByLabel("Text to find").inputValue(), "stanless tube");
 });
+
+testInBrowser(
+  "Find looks in the descriptions by default",
+  async (page) => {
+    const { id, carrier } = await createDossier();
+    await openConsole(page, "#/search");
+    await selectCarrier(page, carrier);
+    await page.getByLabel("Text to find").fill("goods");
+    assert.deepEqual(await runSearch(page), [id]);
+  },
+  { isKnownIssue: true },
+);
+
+testInBrowser(
+  "a link without its # shows a page",
+  async (page) => {
+    await openConsole(page, "#/search");
+    const response = await page.goto(new URL("/search", page.url()).href);
+    assert.match(response?.headers()["content-type"] ?? "", /html/);
+  },
+  { isKnownIssue: true },
+);

@@ -15,10 +15,10 @@ after(() => browser.close());
  * Defines a test at a width of 1,024 px. It also fails on a script error or a request to another host.
  * @param {string} name
  * @param {(page: Page) => Promise<void>} body
- * @param {{locale?: string}} [options]
+ * @param {{locale?: string, isKnownIssue?: boolean}} [options] a known issue's test is expected to fail
  */
-export function testInBrowser(name, body, { locale = "en-US" } = {}) {
-  test(name, async (testContext) => {
+export function testInBrowser(name, body, { locale = "en-US", isKnownIssue = false } = {}) {
+  test(name, { todo: isKnownIssue }, async (testContext) => {
     const context = await browser.newContext({
       viewport: { width: 1024, height: 768 },
       locale,
