@@ -8,7 +8,7 @@
 
 **Fix.** It is replaced by the log's last commit whose record the ledger has, so the later attempts are listed as lost.
 
-**What remains.** Expired records count as present up to the number of the last one, which may be of the other history.
+**What remains.** If the first request after a restore resends a later amendment, its record hides the lost ones before it. Looking for the first attempt without a record should fix that, and has not been tried. Expired records count as present up to the number of the last one, which may be of the other history.
 
 **Test.** `LiveRestoreTest.keepingNewerAmendmentsStillListsTheLostOnes`.
 

@@ -72,7 +72,7 @@ class WriterSessionTest {
     try (TestSource source = createSource(TestServer.getShared(product));
         OwnerWriter writer = source.getDatabase().openWriter()) {
       source.execute(
-          "DROP TABLE orders; CREATE TABLE orders (id bigint PRIMARY KEY, amount bigint, clerk varchar(20)) COLLATE utf8mb4_unicode_ci");
+          "DROP TABLE orders; CREATE TABLE orders (id bigint PRIMARY KEY, amount bigint, clerk varchar(20) DEFAULT 'x', state enum('a')) COLLATE utf8mb4_unicode_ci");
       String original = writer.identifyTables().format();
       String dump =
           source.server.queryLines(source.databaseName, "SHOW CREATE TABLE orders").getFirst();
@@ -80,7 +80,7 @@ class WriterSessionTest {
       // Creation times have whole seconds.
       source.execute("DO sleep(1.1); DROP TABLE orders; " + dump.substring("orders|".length()));
       assertThat(writer.identifyTables().replaces(original)).isTrue();
-      source.execute("ALTER TABLE orders ADD note text, FORCE");
+      source.execute("ALTER TABLE orders MODIFY state enum('a', 'b'), FORCE");
       assertThat(writer.identifyTables().replaces(original)).isFalse();
     }
   }

@@ -66,7 +66,7 @@ public final class MysqlOwnerWriter implements OwnerWriter {
 
   /** A restore keeps their results, whereas it respells the text of SHOW CREATE TABLE. */
   private static final String DEFINITION_QUERIES =
-      "SELECT concat(column_name, ' ', data_type, ' ', is_nullable, ' ', coalesce(character_maximum_length, numeric_precision, 0)) FROM information_schema.columns WHERE %1$s ORDER BY 1;"
+      "SELECT concat_ws(' ', column_name, column_type, is_nullable, collation_name, column_default, extra) FROM information_schema.columns WHERE %1$s ORDER BY 1;"
           + " SELECT concat(index_name, ' ', seq_in_index) FROM information_schema.statistics WHERE %1$s ORDER BY 1";
 
   private static final int FORMAT_ID = 1;
