@@ -10,4 +10,4 @@
 
 **Cost.** The verification still works for 5% of the time, now also in MongoDB.
 
-**Test.** `StandaloneWriteTest`. It was not run without the fix.
+**Test.** `StandaloneWriteTest`. It failed without the fix.

@@ -123,7 +123,11 @@ record CollectionReader(
       BsonValue lastId = documents.isEmpty() ? null : documents.getLast().decode(CODEC).get("_id");
       // The server refuses a range that starts at the largest value.
       isFinished = lastId == null || lastId instanceof BsonMaxKey;
-      if (!isFinished) {
+      if (lastId == null && start != null && end == null) {
+        // A range with a lower bound ends before the largest value.
+        findDocuments(Filters.eq("_id", new BsonMaxKey()), query -> query.into(new ArrayList<>()))
+            .forEach(document -> collection.decodeRows(document.decode(CODEC), consumer));
+      } else if (!isFinished) {
         // The driver would encode a command's values without CODEC.
         start = new RawBsonDocument(new BsonDocument("_id", lastId), CODEC);
         filter =
