@@ -6,10 +6,10 @@
 
 **Cause.** The watermark of another history was replaced by the log's head, which holds only if the log is a prefix of the database's history.
 
-**Fix.** It is replaced by the log's last commit whose record the ledger has, so the later attempts are listed as lost.
+**Fix.** A record proves the history up to the snapshot that its amendment read. After the greatest such snapshot, each attempt without a record is listed as lost. A first fix took the last commit with a record. A model tester of that fix showed that one resent amendment then hid seven lost ones before it. A second attempt listed every attempt without a record, and so also those that an operator had discarded: `LiveDivergenceTest` failed.
 
-**What remains.** If the first request after a restore resends a later amendment, its record hides the lost ones before it. Looking for the first attempt without a record should fix that, and has not been tried. Expired records count as present up to the number of the last one, which may be of the other history.
+**What remains.** Expired records count as present up to the number of the last one, which may be of the other history.
 
 **Test.** `LiveRestoreTest.keepingNewerAmendmentsStillListsTheLostOnes`.
 
-The test was not run without the fix. The tester's script showed the bug.
+Its case with a resend failed under the first fix. The other case was not run without a fix.

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +43,14 @@ final class Ledger {
           : new Watermark(number, parts.get(1), parts.get(2));
     }
   }
+
+  /**
+   * The log's attempts that the database has, by its records.
+   *
+   * @param prefixEnd the commit up to which it has all
+   * @param laterAttempts follow one that it lacks, as a resend in another history does
+   */
+  record SharedAttempts(long prefixEnd, List<CommittedAttempt> laterAttempts) {}
 
   /** A compare-and-set of entries. */
   record Update(List<LedgerEntry> removed, List<LedgerEntry> added) {}
@@ -179,32 +187,32 @@ final class Ledger {
    * because it may cover them by now.
    */
   Update addAttempts(List<CommittedAttempt> attempts) {
-    return createUpdate(
-        List.of(),
-        watermark,
-        Lists.transform(
-            attempts,
-            attempt ->
-                new LedgerEntry(
-                    names.formatName(attempt.attemptId()), "version " + attempt.firstNumber())));
+    return createUpdate(List.of(), watermark, Lists.transform(attempts, this::createEntry));
+  }
+
+  private LedgerEntry createEntry(CommittedAttempt attempt) {
+    return new LedgerEntry(
+        names.formatName(attempt.attemptId()), "version " + attempt.firstNumber());
   }
 
   /**
    * Returns the update after which the ledger has no attempt that the log lacks.
    *
-   * @param lastSharedNumber returns the commit up to which the database has the log's amendments.
-   *     The watermark of another history does not tell
+   * @param sharedAttempts is read if the watermark is that of another history, which does not tell
    */
-  Update removeNewerAttempts(LongSupplier lastSharedNumber) {
+  Update removeNewerAttempts(Supplier<SharedAttempts> sharedAttempts) {
+    List<LedgerEntry> removed = List.copyOf(unknownEntries.values());
+    if (!hasUnknownWatermark) {
+      return createUpdate(removed, watermark, List.of());
+    }
+    SharedAttempts shared = sharedAttempts.get();
     return createUpdate(
-        List.copyOf(unknownEntries.values()),
-        hasUnknownWatermark
-            ? new Watermark(
-                Math.min(watermark.number(), lastSharedNumber.getAsLong()),
-                "",
-                watermark.historyId())
-            : watermark,
-        List.of());
+        removed,
+        new Watermark(Math.min(watermark.number(), shared.prefixEnd()), "", watermark.historyId()),
+        shared.laterAttempts().stream()
+            .filter(attempt -> attempt.firstNumber() < watermark.number())
+            .map(this::createEntry)
+            .toList());
   }
 
   private Update createUpdate(List<LedgerEntry> removed, Watermark next, List<LedgerEntry> added) {

@@ -207,7 +207,9 @@ public final class Reconciler {
       if (decision.keepsNewer() && !ledger.describeNewerAttempts().isEmpty()) {
         // First, because nothing reveals a missing id once the ledger agrees with the log.
         getRecords().commitMissingIds();
-        tryUpdate(ledger.removeNewerAttempts(getRecords()::findLastSharedNumber));
+        tryUpdate(
+            ledger.removeNewerAttempts(
+                () -> getRecords().findSharedAttempts(history::readAttempts)));
       } else if (decision.action() == Reconcile.Action.DISCARD && !selected.isEmpty()) {
         getRevertedAttempts().recordDecision(selected);
         if (tryUpdate(ledger.addAttempts(selected))) {

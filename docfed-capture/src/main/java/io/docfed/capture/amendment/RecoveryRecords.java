@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import io.docfed.capture.CaptureEnvironment;
 import io.docfed.commitlog.Commit;
 import io.docfed.commitlog.ShardChange;
+import io.docfed.commitlog.capture.CommittedAttempt;
 import io.docfed.model.catalog.Source;
 import io.docfed.source.capture.LedgerEntry;
 import io.docfed.source.capture.OwnerWriter;
@@ -13,7 +14,9 @@ import io.docfed.source.node.recovery.AmendmentIds;
 import io.docfed.source.wire.AmendmentRecord;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /** The entries of a ledger that matter only after the loss of the commit log or its restore. */
 public final class RecoveryRecords {
@@ -91,13 +94,43 @@ public final class RecoveryRecords {
     AmendmentIds.commitIds(batch, environment.log(), environment.lifetime());
   }
 
-  /** Returns the log's last commit with changes whose record the ledger has, or has had. */
-  long findLastSharedNumber() {
-    AtomicLong lastNumber =
-        new AtomicLong(
-            Math.min(
-                RecordRetention.readExpiredNumber(writer),
-                environment.log().readSnapshot(environment.lifetime()).number()));
+  /**
+   * Returns the log's attempts of which the ledger has a record, or has had one.
+   *
+   * @param attemptReader returns the next attempts from a commit number on
+   */
+  Ledger.SharedAttempts findSharedAttempts(LongFunction<List<CommittedAttempt>> attemptReader) {
+    NavigableMap<Long, Long> snapshotsByCommit = readRecordedSnapshots();
+    // The database had the history up to a record's snapshot, but not up to the record's commit.
+    long prefixEnd =
+        snapshotsByCommit.values().stream()
+            .reduce(
+                Math.min(
+                    RecordRetention.readExpiredNumber(writer),
+                    environment.log().readSnapshot(environment.lifetime()).number()),
+                Math::max);
+    List<CommittedAttempt> laterAttempts = new ArrayList<>();
+    boolean hasGap = false;
+    for (List<CommittedAttempt> page = attemptReader.apply(prefixEnd + 1);
+        !page.isEmpty();
+        page = attemptReader.apply(page.getLast().firstNumber() + 1)) {
+      for (CommittedAttempt attempt : page) {
+        long endNumber = attempt.firstNumber() + attempt.amendmentCount();
+        if (snapshotsByCommit.subMap(attempt.firstNumber(), endNumber).isEmpty()) {
+          hasGap = true;
+        } else if (hasGap) {
+          laterAttempts.add(attempt);
+        } else {
+          prefixEnd = endNumber - 1;
+        }
+      }
+    }
+    return new Ledger.SharedAttempts(prefixEnd, laterAttempts);
+  }
+
+  /** Returns the snapshot in the record of each commit with changes that the ledger has. */
+  private NavigableMap<Long, Long> readRecordedSnapshots() {
+    NavigableMap<Long, Long> snapshotsByCommit = new TreeMap<>();
     AmendmentRecord.scanLedger(
         writer,
         0,
@@ -110,11 +143,11 @@ public final class RecoveryRecords {
           if (commit != null
               && commit.changes().iterator().hasNext()
               && amendment.number() <= commit.getNumber()) {
-            lastNumber.accumulateAndGet(commit.getNumber(), Math::max);
+            snapshotsByCommit.put(commit.getNumber(), amendment.number());
           }
           return true;
         });
-    return lastNumber.get();
+    return snapshotsByCommit;
   }
 
   /** Describes the first of the amendments whose ids {@link #commitMissingIds} would commit. */

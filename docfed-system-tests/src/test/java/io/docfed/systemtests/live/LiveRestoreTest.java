@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.docfed.cli.Main;
+import io.docfed.model.io.ByteReader;
 import io.docfed.source.capture.LedgerEntry;
+import io.docfed.source.wire.AmendmentRecord;
 import io.docfed.store.mysql.TestServer;
 import io.docfed.systemtests.fixture.ApiClient;
 import io.docfed.systemtests.fixture.ApiResponse;
@@ -16,6 +18,7 @@ import io.docfed.systemtests.fixture.Commands;
 import io.docfed.systemtests.fixture.Json;
 import io.docfed.systemtests.fixture.Polling;
 import io.docfed.systemtests.fixture.ProcessCluster;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -175,12 +178,16 @@ class LiveRestoreTest {
   }
 
   /** The database has continued from an earlier point, under another history of the log. */
-  @Test
-  void keepingNewerAmendmentsStillListsTheLostOnes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepingNewerAmendmentsStillListsTheLostOnes(boolean hasResend) throws Exception {
     List<String> tables = List.of("orders", "events", "docfed_postgres_ledger");
-    amendStatus(0, "shared");
+    long sharedVersion = amendStatus(0, "shared");
     dumpTables("postgres", tables);
-    amendStatus(3, "lost");
+    amendStatus(3, "lost " + hasResend);
+    if (hasResend) {
+      addResendToDump(sharedVersion);
+    }
     String amendedRows = readCurrentRows();
     execute(
         "postgres",
@@ -279,6 +286,28 @@ class LiveRestoreTest {
                 "postgres",
                 "SELECT has_table_privilege('keeper', 'docfed_postgres_ledger', 'SELECT')::text"))
         .containsExactly("true");
+  }
+
+  /** Amends a document, and gives the dump that amendment as if it had read an earlier snapshot. */
+  private void addResendToDump(long snapshot) throws Exception {
+    amendStatus(0, "resent");
+    var _ = readCurrentRows();
+    String detail =
+        queryLines(
+                "postgres",
+                "SELECT detail FROM docfed_postgres_ledger WHERE name LIKE 'r%' ORDER BY name")
+            .getLast();
+    AmendmentRecord sent = AmendmentRecord.read(new ByteReader(Base64.getDecoder().decode(detail)));
+    LedgerEntry resent =
+        new AmendmentRecord(snapshot, sent.documentId(), sent.info(), sent.sourceNames())
+            .createLedgerEntry();
+    execute(
+        "postgres",
+        """
+        UPDATE dump_orders SET status = 'resent' WHERE id = 0;
+        INSERT INTO dump_events SELECT id, number, text FROM events WHERE id = 0 ORDER BY number DESC LIMIT 1;
+        INSERT INTO dump_docfed_postgres_ledger VALUES ('%s', '%s')"""
+            .formatted(resent.name(), resent.detail()));
   }
 
   private void dumpTables(String source, List<String> tables) throws Exception {
