@@ -22,6 +22,8 @@ Fixed if any node that saw the commits answers. Otherwise detected, and recovera
 
 **What remains.** If no witness answers in time, or all of them restarted and the commits are those of their last second (longer after a power loss, because the file is not synced), the four still elect a leader. Sources that applied the commits then refuse the log, but a restarted mediator can report `aborted`. A member's entries never show its very last commit as committed.
 
+A model tester of this fix showed that it covers only commits. Changes of accounts and saved searches take no commit number, so an acknowledged deletion of a user was undone although every witness ran. Witnessing the metadata's version too has not been tried.
+
 **Cost.** A start of all members beside a dead one takes up to 10 s longer if another node is down too. An abort takes one more read.
 
 **Test.** `OldDisksTest`.

@@ -33,7 +33,7 @@ class KnownIssuesTest {
   private static final String RACE_MARKER = "# Depends on a race";
   private static final int BUG_EXIT_CODE = 1;
   private static final int SETUP_EXIT_CODE = 2;
-  private static final int CORES_PER_SCRIPT = 4;
+  private static final int CORES_PER_SCRIPT = 8;
 
   @TempDir private static Path libraryDirectory;
 
@@ -49,7 +49,7 @@ class KnownIssuesTest {
     String python = System.getenv(PYTHON_VARIABLE);
     Assumptions.assumeTrue(
         python != null && System.getProperty("user.name").equals("root"),
-        "the scripts need root, and a Python with psycopg and pymongo in " + PYTHON_VARIABLE);
+        "the scripts need root, and a Python with psycopg, pymongo and pymysql in " + PYTHON_VARIABLE);
     linkLibraries();
     ExecutorService executor =
         Executors.newFixedThreadPool(
@@ -75,6 +75,9 @@ class KnownIssuesTest {
         result.exitCode() == SETUP_EXIT_CODE
             && output.contains("No such file or directory: 'mongod'"),
         "mongod is not installed");
+    Assumptions.assumeFalse(
+        result.exitCode() == SETUP_EXIT_CODE && output.contains("DOCFED_MYSQLD"),
+        "MySQL is not installed");
     assertThat(result.exitCode())
         .as("the exit code of %s (0: fixed, 2: its setup failed), after:%n%s", script, output)
         .isIn(
