@@ -49,7 +49,8 @@ class KnownIssuesTest {
     String python = System.getenv(PYTHON_VARIABLE);
     Assumptions.assumeTrue(
         python != null && System.getProperty("user.name").equals("root"),
-        "the scripts need root, and a Python with psycopg, pymongo and pymysql in " + PYTHON_VARIABLE);
+        "the scripts need root, and a Python with psycopg, pymongo and pymysql in "
+            + PYTHON_VARIABLE);
     linkLibraries();
     ExecutorService executor =
         Executors.newFixedThreadPool(
